@@ -45,6 +45,7 @@ class History:
         self.verdict_weights = [200, *(rng.choice([0, 1, 10, 40]) for _ in range(3))]
         self.hosts = list("abcd"[: rng.choice([1, 2, 3, 3, 4])])
         self.verifier_ids = list(range(len(self.hosts) + rng.choice([0, 0, 1])))
+        self.pools = [self.draw_pools() for _ in self.verifier_ids]
         self.false_score_share = rng.choice([0, 0.05, 0.5])
         self.late_verdict_share = rng.choice([0.01, 0.1, 0.3])
         self.epoch, self.rank_count, self.session_count = 0, 1, rng.choice([2, 6, 6, 12])
@@ -338,7 +339,7 @@ class History:
         verifier = self.hosts[index % len(self.hosts)], self.verifier_ids[index]
         counts = rng.choice([1, 100]), rng.randrange(8), rng.randrange(3)
         held_ids = [sample.sample_id for *_, sample in self.checks[-8:] if self.draw_bool(0.3)]
-        fields = held_ids, held_ids, self.hosts, index == 2
+        fields = held_ids, held_ids, self.hosts, index == 2, self.pools[index]
         command = c.TakeChecks(*verifier, next(self.identifiers), *counts, *fields)
         checks, run_id = self.submit_command(cell_index, command), self.logs[cell_index].cell.run_id
         for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
@@ -540,8 +541,12 @@ class History:
             if self.draw_bool(0.9):
                 self.submit_command(0, c.ReportCell(report, [str(cell_index)]))
 
+    def draw_pools(self):
+        return self.rng.choices([(True, True), (True, False), (False, True)], [6, 1, 1])[0]
+
     def restart_verifier(self):
-        self.verifier_ids[self.rng.randrange(len(self.verifier_ids))] = next(self.identifiers) + 9
+        index = self.rng.randrange(len(self.verifier_ids))
+        self.verifier_ids[index], self.pools[index] = next(self.identifiers) + 9, self.draw_pools()
 
     def change_voter(self):
         command_type = self.rng.choice([c.RetireVoter, c.ClearVoter, c.ClearVoter, c.ClearVoter])

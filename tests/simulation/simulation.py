@@ -44,6 +44,10 @@ def run_seed(
     world.has_faulty_problems = has_faulty_problems
     if has_faulty_verifiers:
         world.hosts += [FAULTY_HOST, "third", "fourth"][: world.random.choice([1, 2, 2, 3])]
+    if len(world.hosts) == 4 and seed % 2:
+        # Each kind keeps two sound hosts, so a ban needs two votes after a retirement too.
+        world.pools_by_host = {"third": (True, False), "fourth": (False, True)}
+        world.counters["hosts of one kind"] += 1
     # With the smaller table, the ledger also forgets clients that are still running.
     max_client_count = world.random.choice([5, 12, 1000])
     with (

@@ -14,6 +14,7 @@ PATHS = {
     "ban by two hosts",
     "false vote for a ban",
     "host excluded",
+    "hosts of one kind",
     "undecided audit",
     "vote that holds a worker",
 }

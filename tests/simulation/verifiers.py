@@ -8,18 +8,19 @@ from rollex.protocol.samples import Sample
 from tests.simulation.cluster import Cluster
 from tests.simulation.ground_truth import compute_claim, compute_score, should_fail
 from tests.simulation.ledger_client import LedgerClient
-from tests.simulation.world import FAULTY_HOST, Process, World
+from tests.simulation.world import FAULTY_HOST, Process, World, require
 
 
 def run_verifier(cluster: Cluster, host: str, *, is_standby: bool = False) -> Process:
     world, ledger = cluster.world, LedgerClient(cluster)
     verifier_id = sequence = 0
+    pools = world.pools_by_host.get(host, (True, True))
     while True:
         if verifier_id == 0 or (not world.is_healed and world.draw_chance(0.02)):
             verifier_id = 1 + world.random.getrandbits(62)
         sequence += 1
         take = TakeChecks(host, verifier_id, sequence, 8, 16, 8, [], [], world.hosts, is_standby)
-        checks = yield from ledger.call(take, wait=250)
+        checks = yield from ledger.call(replace(take, pools=pools), wait=250)
         is_paused = not world.is_healed and world.draw_chance(0.03)
         yield world.draw_duration(2000 if is_paused else 150)
         if isinstance(checks, RefusedError):
@@ -28,7 +29,9 @@ def run_verifier(cluster: Cluster, host: str, *, is_standby: bool = False) -> Pr
             sequence += 1
             renewed_ids = ([s.sample_id for s in each] for each in (checks.rescores, checks.audits))
             renewal = TakeChecks(host, verifier_id, sequence, 8, 0, 0, *renewed_ids)
-            yield from ledger.call(replace(renewal, is_standby=is_standby))
+            yield from ledger.call(replace(renewal, is_standby=is_standby, pools=pools))
+        for is_audit, samples in enumerate((checks.rescores, checks.audits)):
+            require(pools[is_audit] or not samples, f"host {host} got a kind that it does not run")
         is_lying = host == FAULTY_HOST and not world.is_healed
         verdicts = [
             (_invent_verdict if is_lying and world.draw_chance(0.3) else _check_sample)(

@@ -54,6 +54,8 @@ class World:
         # Selects a run with many problems, half of which fail on most workers.
         self.has_faulty_problems = False
         self.hosts = ["sound"]
+        # `TakeChecks.pools` of the hosts that run one kind of check.
+        self.pools_by_host: dict[str, tuple[bool, bool]] = {}
         self.late_task_ids: set[int] = set()
         self.blocked_links: set[tuple[int, int]] = set()
         self.loss_rate = random.choice([0, 0.01, 0.05, 0.15])
