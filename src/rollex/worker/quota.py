@@ -17,7 +17,7 @@ from rollex.worker.files import replace_file
 
 USAGE_FILE_NAME = "shared-bytes.json"
 DOWNLOADS_FILE_NAME = "downloaded-bytes.json"
-_MAX_UNSAVED_BYTES = 10**7
+_MAX_UNSAVED_BYTES = 10**6
 # Uploads are recorded in blocks before they are sent, so a restart forfeits the rest of a block.
 _BLOCK_SHARE_OF_CAP = 0.001
 

@@ -200,7 +200,7 @@ class StatusTracker(Observer):
         self._estimate.record_manifest(manifest)
         if self._status.newest_version is None:
             logger.info(
-                "the model is a download of %s, and each version adds one; "
+                "the model is a download of %s, and each version adds a delta; "
                 "--max-download-gb-per-month and --max-download-mbit-s set caps",
                 decimal(self._estimate.snapshot_bytes),
             )

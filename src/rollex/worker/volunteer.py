@@ -305,6 +305,7 @@ class _Volunteer:
             tracker.set_downloads(self._pause_policy.downloads.byte_count, self._settings)
             tracker.set_pause_reason(reason)
             worker.set_paused(reason is not None)
+            self._download_meter.set_paused(reason is not None)
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
 
     async def _enforce_memory_limit(self, worker: Worker) -> None:

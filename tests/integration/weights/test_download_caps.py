@@ -1,10 +1,13 @@
 """A worker counts what it downloads from every source, and keeps to its caps."""
 
+import asyncio
 import json
+import secrets
 import time
 
 import pytest
 
+from rollex.protocol.run import PluginSpec
 from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.weights.swarm.transport import HttpTransport
 from rollex.worker import quota
@@ -79,6 +82,35 @@ async def test_monthly_cap_pauses_the_worker_across_restarts(tmp_path, monkeypat
         await machine.cluster.publish_versions()
         await machine.start_command("worker", "--max-download-gb-per-month=1")
         await machine.wait_for_status(installed_version=5)
+
+
+async def test_monthly_cap_suspends_the_download_of_problems(tmp_path, monkeypatch):
+    path = tmp_path / "problems.jsonl"
+    rows = ({"prompt": secrets.token_hex(2000), "answer": "1"} for _ in range(2000))
+    path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    environment = PluginSpec("math", {"path": str(path)})
+    async with open_machine(tmp_path, monkeypatch, environment=environment) as machine:
+        invite_flag = f"--invite={machine.cluster.invite_text}"
+        flags = "--cores=1", "--max-download-mbit-s=4", "--max-download-gb-per-month=0.001"
+        process = await machine.start_command("worker", invite_flag, *flags)
+        await wait_until(lambda: "paused; downloads have reached" in machine.read_log())
+        usage_path = machine.directory / quota.DOWNLOADS_FILE_NAME
+        byte_count = json.loads(usage_path.read_text())["byte_count"]
+        # At the capped rate, another 1 MB would arrive.
+        await asyncio.sleep(2)
+        await stop_worker(process)
+        assert json.loads(usage_path.read_text())["byte_count"] < byte_count + 500_000
+
+        await machine.start_worker("--max-download-mbit-s=1000", "--max-download-gb-per-month=1")
+
+
+def test_crash_loses_under_a_megabyte_of_the_count(tmp_path):
+    meter = DownloadMeter()
+    downloads = quota.MonthlyDownloads(tmp_path, meter)
+    for _ in range(30):
+        meter.record_bytes(300_000)
+        downloads.update_count()
+        assert meter.byte_count - quota.MonthlyDownloads(tmp_path, meter).byte_count < 10**6
 
 
 def test_count_starts_again_in_the_next_month(tmp_path, monkeypatch):

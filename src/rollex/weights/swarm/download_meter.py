@@ -17,6 +17,15 @@ class DownloadMeter:
         self.max_bytes_per_s = max_bytes_per_s or math.inf
         # When the bytes so far would have arrived at the capped rate.
         self._idle_at = 0.0
+        self._is_resumed = asyncio.Event()
+        self._is_resumed.set()
+
+    def set_paused(self, is_paused: bool) -> None:
+        """A pause suspends every reader of `pace_bytes`, whatever it downloads."""
+        (self._is_resumed.clear if is_paused else self._is_resumed.set)()
+
+    async def wait_until_resumed(self) -> None:
+        await self._is_resumed.wait()
 
     def record_bytes(self, byte_count: int) -> float:
         """Return for how many seconds the reader must pause."""
@@ -34,4 +43,5 @@ class DownloadMeter:
             part = data[start : start + part_size]
             if delay_s := self.record_bytes(len(part)):
                 await asyncio.sleep(delay_s)
+            await self.wait_until_resumed()
             yield part

@@ -61,6 +61,7 @@ class HttpTransport:
         self, url: str, token: str, priority: Priority
     ) -> AsyncGenerator[bytes, None]:
         """Yield the body of a GET as it arrives. Every failure is a `RollexError`."""
+        await self.meter.wait_until_resumed()
         headers = {"Priority": f"u={priority.value}", "Accept-Encoding": "identity"}
         headers |= self._get_headers()
         if token:
