@@ -46,3 +46,15 @@ If no backed demand comes within 5 s, anyone gets the task; otherwise a fleet th
 - At `max_lag = 0`, a lease that is granted after the step's last seal is not charged to its worker. Each cell used its own last seal. A holder in a cell that sealed early escaped the throttle,
   and in a cell without a seal every lease was charged. The root now tells the cells when the step's last seal was.
 - A lease that a move had ended was refused as `duplicate`. An ended lease whose task still needs a sample is now refused as `stale`, as it already was once archived.
+
+## A fleet that waits for the learner
+
+The measurements above have no waiting demand. A gateway tries those in rotation, one every 50 ms, and a refusal uses no credit. So one delivery buys a key any number of chances,
+and 100 keys in a row, even without a delivery, keep every honest demand from the ledger for the 5 s after which anyone gets the task.
+
+| Beside 12 honest sessions that wait with credit | Wins on real processes | Wins on the state machine |
+|---|---|---|
+| 400 keys with no delivery | 3 of 12 | 42 of 60 |
+| 36 keys with one delivery each | Not measured | 41 of 60 |
+
+That is open. A fix needs both a draw that weights each session by its deliveries, once per task, and a gateway that keys without credit cannot keep from trying the others.

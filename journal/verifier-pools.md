@@ -58,4 +58,10 @@ Every run had at most four cores of a busy host and is **void** by its schedulin
 - The all-new fleet's minutes 2 to 5 were 0.87 to 0.91, of which about 0.07 went to the slow driver. Its first minute reads 1.14, since samples count where they start and all start together.
 - With 16 slots per 1,000 machines, as in `home-7b`, no scheduler reaches 0.9 in five minutes: the model gives 0.853 in the fifth minute and 0.888 in the sixth. It needs about 24.
 - The run before the change shared its cores with other runs from its fifth minute on. Its first four minutes gave 0.09, 0.16, 0.36 and 0.48, against 0.58, 0.58, 0.53 and 0.60.
-- `collusion` has no usable run yet. On four saturated cores, shared with tests at first, it was void by 807 ms and gave 0.385, of which 0.24 waited for seeds. That neither shows nor excludes a regression. `surge` was not run.
+- `collusion` has no valid run yet. At an eighth of its size, df0f6b27 and the new pools ran side by side on the same two cores. They gave 0.434 and 0.400 at scheduling delays of 857 and 1,099 ms,
+  and 0.718 and 0.749 at 324 and 319 ms (seed 1). So the 0.385 of an earlier run at 807 ms follows from its load. The step rate fell from 0.97 to 0.92 in both pairs, which span the changes of admission too. `surge` was not run.
+
+## Two kinds under one host name
+
+A host's first poll sets its kinds. With a second verifier of the other kind under that name, the other quorum lacked the host until that one polled, at the first start and after each `clear`.
+Beside one faulty host, that quorum was 1. The ledger cannot know of a verifier that has never polled, so it refuses the second, unless the host is the cell's only one.
