@@ -14,6 +14,18 @@ The backends compute one step. A user needs prompts, a bounded batch, audits and
 
 The `huggingface` policy keeps `transformers` for its prompts, since its runs' fingerprints depend on it. Both share `policies/text.py`.
 
+### Prompts that depend on a release
+
+The fingerprint's test text missed two cases in which honest machines get different prompts. `tokenizers` 0.22.0 lacks 13 digits that 0.22.2 to 0.23.3 know, which changes the tokens under a
+`Digits` pre-tokenizer. And 7 of the templates that TRL 1.21.1 ships print a call's list arguments, in which Python 3.11 escapes an emoji of Unicode 15 and 3.12 does not.
+
+| Option | Result |
+|---|---|
+| Pin one release of `tokenizers` | Rejected. `transformers` constrains it too, and a build from source has its compiler's tables |
+| Refuse prompts with recent characters | Rejected. It drops valid problems, and a tool can print any character |
+| A digest of the prompt's tokens in each payload | Not built. It would cover every cause, but adds a field to each sample and misses tools' outputs |
+| **A digest of how the run's tokenizer splits two planes, and fixed escapes** | Chosen. About 0.13 s per process. A release is refused only for a tokenizer on which it differs |
+
 ## Getting the file before `hello`
 
 `hello` has the fingerprint and the slot count, which need the file, and the download token comes only in `welcome`.
@@ -42,6 +54,11 @@ Swapping pages to host memory would lift the limit on GPUs, and needs a new oper
 
 The first version repeated it only by elapsed time. A flip shortly before a change of version then went unnoticed, because the next version's first result became the new expectation.
 The engine is idle before each change, so it now always checks there. No real fault has been observed; the tests flip bits.
+
+The first version also replaced a failed engine in its process. On a CPU the new one mapped the same damaged memory, so a real worker logged the fault and was then banned anyway.
+The unit test had hidden that by repairing the buffer itself. The worker now restarts and reads the weights from its disk.
+
+Of 150 random single-bit flips in SmolLM2-135M's file, 123 changed one sample of 100 tokens, and the four tokens showed 111 of those.
 
 ## Batch size
 
