@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import os
-import secrets
 from pathlib import Path
 
 import safetensors.torch
@@ -12,14 +11,17 @@ from msgspec.structs import replace
 from transformers import AutoModelForCausalLM
 
 from rollex import (
-    ExternalCheckpoint,
     FinishReason,
     TrainerState,
     Weights,
     compute_digest,
     compute_importance_weights,
     connect_learner,
+    create_checkpoint_path,
     create_screen,
+    delete_checkpoints,
+    finish_checkpoint,
+    verify_checkpoint,
 )
 from rollex.environments import load_environment
 from rollex.execution.episodes import build_request, generate_episodes
@@ -28,14 +30,46 @@ from rollex.policies import load_policy
 EVALUATION_INTERVAL = 10
 
 
-class Trainer:
-    def __init__(self, settings, learning_rate, checkpoint_directory):
+class Evaluator:
+    def __init__(self, settings):
         self.settings = settings
         self.policy = load_policy(settings.policy)
+
+    def add_accuracy(self, state, version, arguments):
+        """Add the mean score of greedy answers to the held-out problems, if it is due."""
+        is_due = version % EVALUATION_INTERVAL == 0 or version == arguments.until_version
+        if not (is_due and arguments.held_out):
+            return state
+        spec = self.settings.environment
+        options = spec.options | {"path": arguments.held_out, "sha256": None}
+        environment = load_environment(replace(spec, options=options))
+        problems = environment.load_problems()
+        greedy = replace(self.settings.sampling, top_p=1e-9)
+        generations = generate_episodes(
+            self.policy,
+            Weights(version, compute_digest(state.weights), state.weights),
+            problems,
+            [build_request(problem, 0, greedy) for problem in problems],
+        )
+        score_sum = sum(
+            environment.score_completion(problem, self.decode_last_turn(generation)).value
+            for problem, generation in zip(problems, generations, strict=True)
+            if generation.finish_reason is FinishReason.STOP
+        )
+        return replace(state, metrics={**state.metrics, "accuracy": score_sum / len(problems)})
+
+    def decode_last_turn(self, generation):
+        return self.policy.decode_tokens(
+            replace(generation, token_ids=generation.split_turns()[-1])
+        )
+
+
+class Trainer(Evaluator):
+    def __init__(self, settings, learning_rate, checkpoint_directory):
+        super().__init__(settings)
         self.model = self.load_model(settings.policy.options)
         self.optimizer = torch.optim.Adam(self.model.parameters(), learning_rate)
-        self.directory = checkpoint_directory.resolve()
-        self.directory.mkdir(parents=True, exist_ok=True)
+        self.directory = checkpoint_directory
         # By sample ID, with their autograd graphs: the screen's forward pass also serves the loss.
         self.screened_logits = {}
 
@@ -108,53 +142,13 @@ class Trainer:
         checkpoint = self.save_checkpoint(dict(sorted(tensors.items())))
         return TrainerState(self.policy.export_weights(self.model), checkpoint, metrics)
 
-    def add_accuracy(self, state, version, arguments):
-        """Add the mean score of greedy answers to the held-out problems, if it is due."""
-        is_due = version % EVALUATION_INTERVAL == 0 or version == arguments.until_version
-        if not (is_due and arguments.held_out):
-            return state
-        spec = self.settings.environment
-        options = spec.options | {"path": arguments.held_out, "sha256": None}
-        environment = load_environment(replace(spec, options=options))
-        problems = environment.load_problems()
-        greedy = replace(self.settings.sampling, top_p=1e-9)
-        generations = generate_episodes(
-            self.policy,
-            Weights(version, compute_digest(state.weights), state.weights),
-            problems,
-            [build_request(problem, 0, greedy) for problem in problems],
-        )
-        score_sum = sum(
-            environment.score_completion(problem, self.decode_last_turn(generation)).value
-            for problem, generation in zip(problems, generations, strict=True)
-            if generation.finish_reason is FinishReason.STOP
-        )
-        return replace(state, metrics={**state.metrics, "accuracy": score_sum / len(problems)})
-
-    def decode_last_turn(self, generation):
-        return self.policy.decode_tokens(
-            replace(generation, token_ids=generation.split_turns()[-1])
-        )
-
     def save_checkpoint(self, tensors):
-        """The checkpoint must be durable before the ledger names it."""
-        data = safetensors.torch.save(tensors)
-        # No name is used twice: a fenced trainer may still write and delete files here.
-        pending = self.directory / f"{secrets.token_hex(16)}.pending"
-        try:
-            pending.write_bytes(data)
-            sync_path(pending)
-            path = pending.replace(pending.with_suffix(".safetensors"))
-        finally:
-            pending.unlink(missing_ok=True)
-        sync_path(self.directory)
-        return ExternalCheckpoint(str(path), compute_digest(data))
+        with create_checkpoint_path(self.directory, ".safetensors") as path:
+            path.write_bytes(safetensors.torch.save(tensors))
+            return finish_checkpoint(path)
 
     def read_checkpoint(self, checkpoint):
-        data = Path(checkpoint.uri).read_bytes()
-        if compute_digest(data) != checkpoint.digest:
-            raise SystemExit(f"{checkpoint.uri} differs from the checkpoint in the ledger")
-        return safetensors.torch.load(data)
+        return safetensors.torch.load(verify_checkpoint(checkpoint).read_bytes())
 
     def load_checkpoint(self, checkpoint):
         for full_name, tensor in self.read_checkpoint(checkpoint).items():
@@ -168,12 +162,6 @@ class Trainer:
 
 def count_trained_tokens(samples):
     return sum(s.record.token_count - s.record.context_token_count for s in samples)
-
-
-def sync_path(path):
-    descriptor = os.open(path, os.O_RDONLY)
-    os.fsync(descriptor)
-    os.close(descriptor)
 
 
 async def train_model(arguments):
@@ -197,18 +185,17 @@ async def train_model(arguments):
 
 
 async def delete_released_checkpoints(client):
-    for uri in await client.list_released_checkpoints():
-        Path(uri).unlink(missing_ok=True)
+    delete_checkpoints(await client.list_released_checkpoints())
 
 
-def parse_arguments(description):
+def parse_arguments(description, learning_rate=1e-6):
     parser = argparse.ArgumentParser(description=description)
     config_path = os.environ.get("ROLLEX_CONFIG", "rollex-data")
     parser.add_argument("--config", default=config_path, help="rollex.toml or its directory")
     parser.add_argument("--held-out", help="a file of problems on which to measure accuracy")
     parser.add_argument("--checkpoint-dir", type=Path, default=Path("checkpoints"))
     parser.add_argument("--until-version", type=int, default=5)
-    parser.add_argument("--learning-rate", type=float, default=1e-6)
+    parser.add_argument("--learning-rate", type=float, default=learning_rate)
     return parser.parse_args()
 
 

@@ -8,7 +8,7 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 _NAMES_BY_MODULE = {
-    "rollex.cluster.trainer": ["connect_learner"],
+    "rollex.cluster.trainer": ["connect_learner", "connect_learner_sync"],
     "rollex.environments.interface": ["Environment", "Score", "ScoreStatus"],
     "rollex.environments.tools": ["Tool"],
     "rollex.learner.batches": [
@@ -21,9 +21,16 @@ _NAMES_BY_MODULE = {
         "TrainingSample",
         "TrainingSequence",
     ],
+    "rollex.learner.checkpoints": [
+        "create_checkpoint_path",
+        "delete_checkpoints",
+        "finish_checkpoint",
+        "verify_checkpoint",
+    ],
     "rollex.learner.client": ["LearnerClient"],
     "rollex.learner.importance": ["compute_importance_weights"],
     "rollex.learner.screen": ["create_screen"],
+    "rollex.learner.synchronous": ["SyncLearnerClient"],
     "rollex.policies.interface": ["Agreement", "Comparison", "GenerationRequest", "Policy"],
     "rollex.protocol.batches": ["SampleRecord"],
     "rollex.protocol.blobs": ["compute_digest"],
@@ -45,6 +52,7 @@ _MODULES_BY_NAME = {name: module for module, names in _NAMES_BY_MODULE.items() f
 
 if TYPE_CHECKING:
     from rollex.cluster.trainer import connect_learner as connect_learner
+    from rollex.cluster.trainer import connect_learner_sync as connect_learner_sync
     from rollex.environments.interface import Environment as Environment
     from rollex.environments.interface import Score as Score
     from rollex.environments.interface import ScoreStatus as ScoreStatus
@@ -57,9 +65,14 @@ if TYPE_CHECKING:
     from rollex.learner.batches import TrainerState as TrainerState
     from rollex.learner.batches import TrainingSample as TrainingSample
     from rollex.learner.batches import TrainingSequence as TrainingSequence
+    from rollex.learner.checkpoints import create_checkpoint_path as create_checkpoint_path
+    from rollex.learner.checkpoints import delete_checkpoints as delete_checkpoints
+    from rollex.learner.checkpoints import finish_checkpoint as finish_checkpoint
+    from rollex.learner.checkpoints import verify_checkpoint as verify_checkpoint
     from rollex.learner.client import LearnerClient as LearnerClient
     from rollex.learner.importance import compute_importance_weights as compute_importance_weights
     from rollex.learner.screen import create_screen as create_screen
+    from rollex.learner.synchronous import SyncLearnerClient as SyncLearnerClient
     from rollex.policies.interface import Agreement as Agreement
     from rollex.policies.interface import Comparison as Comparison
     from rollex.policies.interface import GenerationRequest as GenerationRequest

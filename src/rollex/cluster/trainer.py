@@ -13,6 +13,7 @@ from rollex.cluster.config.schema import load_config
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.learner.client import LearnerClient
 from rollex.learner.publishing import PublisherOptions
+from rollex.learner.synchronous import SyncLearnerClient, open_sync_client
 from rollex.learner.threads import enter_in_thread
 from rollex.protocol.roles import Role
 from rollex.protocol.settings import RunSettings
@@ -38,6 +39,18 @@ async def connect_learner(
         config.run, open_clients(config, Role.LEARNER), PublisherOptions(snapshot_every_versions)
     ) as client:
         yield client
+
+
+def connect_learner_sync(
+    config_path: Path | str,
+    overrides: Mapping[str, Any] | None = None,
+    *,
+    snapshot_every_versions: int = PublisherOptions().snapshot_every_versions,
+) -> contextlib.AbstractContextManager[SyncLearnerClient]:
+    """Like `connect_learner`, for a `with` statement."""
+    return open_sync_client(
+        connect_learner(config_path, overrides, snapshot_every_versions=snapshot_every_versions)
+    )
 
 
 def open_learner(

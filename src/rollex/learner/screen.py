@@ -25,6 +25,7 @@ from rollex.learner.deviations import (
     measure_deviation,
     measure_sample,
 )
+from rollex.learner.synchronous import SyncLearnerClient
 from rollex.policies import load_policy
 from rollex.policies.interface import GumbelPolicy
 from rollex.protocol.errors import ConfigError
@@ -62,7 +63,7 @@ logger = logging.getLogger(__name__)
 
 
 def create_screen(
-    client: LearnerClient,
+    client: LearnerClient | SyncLearnerClient,
     compute_logits: ComputeLogits,
     honest_flag_rate: float = DEFAULT_FLAG_RATE,
 ) -> Screen:

@@ -1,0 +1,79 @@
+"""Checkpoints that are files or directories."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from rollex import (
+    ConfigError,
+    CorruptDataError,
+    ExternalCheckpoint,
+    compute_digest,
+    create_checkpoint_path,
+    delete_checkpoints,
+    finish_checkpoint,
+    verify_checkpoint,
+)
+from rollex.learner.checkpoints import MANIFEST_NAME
+
+
+@pytest.fixture
+def directory(tmp_path):
+    with create_checkpoint_path(tmp_path / "checkpoints") as path:
+        (path / "shards").mkdir(parents=True)
+        (path / "shards" / "0.bin").write_bytes(b"shard")
+        (path / "state.json").write_bytes(b"{}")
+    return path
+
+
+def test_exception_deletes_only_the_partial_checkpoint(directory):
+    with pytest.raises(OSError, match="full"), create_checkpoint_path(directory.parent) as path:
+        (path / "shards").mkdir(parents=True)
+        raise OSError("the disk is full")
+    assert list(directory.parent.iterdir()) == [directory]
+
+
+def test_every_file_and_directory_entry_is_synced(directory, tmp_path, monkeypatch):
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda each: synced_inodes.add(os.fstat(each).st_ino))
+    finish_checkpoint(directory)
+    assert synced_inodes >= {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))}
+
+
+@pytest.mark.parametrize("name", ["shards/0.bin", MANIFEST_NAME])
+def test_changed_or_missing_file_is_named(directory, name):
+    checkpoint = finish_checkpoint(directory)
+    (directory / ".DS_Store").touch()
+    assert verify_checkpoint(checkpoint) == directory
+    (directory / name).write_bytes(b"other")
+    with pytest.raises(CorruptDataError, match=f"{name} differs"):
+        verify_checkpoint(checkpoint)
+    (directory / name).unlink()
+    with pytest.raises(CorruptDataError, match=f"{name} is missing"):
+        verify_checkpoint(checkpoint)
+
+
+def test_digest_of_a_file_is_that_of_its_content(tmp_path):
+    (path := tmp_path / "checkpoint.bin").write_bytes(data := os.urandom(5_000_000))
+    assert finish_checkpoint(path) == ExternalCheckpoint(str(path), compute_digest(data))
+    assert verify_checkpoint(finish_checkpoint(path)) == path
+
+
+def test_empty_directory_and_symbolic_link_are_refused(directory, tmp_path):
+    (tmp_path / "empty").mkdir()
+    with pytest.raises(ConfigError, match="has no files"):
+        finish_checkpoint(tmp_path / "empty")
+    (directory / "link").symlink_to(tmp_path / "empty")
+    with pytest.raises(ConfigError, match="symbolic link"):
+        finish_checkpoint(directory)
+
+
+def test_interrupted_deletion_is_repeated_and_other_directories_stay(directory, monkeypatch):
+    uris = [finish_checkpoint(directory).uri, str(directory.parent)]
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(Path, "unlink", lambda _: 1 / 0)
+        delete_checkpoints(uris)
+    for _ in range(2):
+        delete_checkpoints(uris)
+        assert list(directory.parent.iterdir()) == []
