@@ -43,10 +43,10 @@ simulate: .venv/dev-installed
 
 install: .venv/dev-installed
 
-# Adds PyTorch and PEFT. Without them, `make test` skips the tests of the `huggingface` policy.
+# Adds PyTorch, PEFT and TRL. Without them, `make test` skips the tests that need them.
 install-huggingface: .venv/dev-installed
-	$(PIP_INSTALL) --no-build-isolation --editable '.[lora]'
-	$(BIN)/python -c 'import rollex.policies.huggingface'
+	$(PIP_INSTALL) --no-build-isolation --editable '.[trl]'
+	$(BIN)/python -c 'import rollex.policies.huggingface, rollex.integrations.trl'
 
 # The unit tests and a short run, on the lowest versions that pyproject.toml allows. It needs uv.
 test-lowest: LOWEST := .venv/lowest
@@ -75,5 +75,5 @@ test-lowest: .venv/runtime-installed
 
 # Pins every dependency for all supported platforms and Python versions. It needs uv.
 lock:
-	uv pip compile --quiet --universal --python-version 3.11 --extra dev --extra lora \
+	uv pip compile --quiet --universal --python-version 3.11 --extra dev --extra trl \
 		--no-annotate --custom-compile-command "make lock" --output-file requirements.lock pyproject.toml

@@ -1,0 +1,159 @@
+"""`GRPOTrainer` on samples that it has not generated. This module does not use the ledger."""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from accelerate.utils import gather_object
+from datasets import Dataset
+from trl import GRPOTrainer
+
+from rollex.learner.batches import TrainingSample, TrainingSequence
+from rollex.learner.importance import compute_importance_weights
+from rollex.protocol.payloads import FinishReason
+
+# These divide by the number of rows, which includes padding rows.
+_ROW_MEAN_LOSS_TYPES = ("grpo", "sapo", "dr_grpo", "luspo")
+
+
+class Row(NamedTuple):
+    """What the ranks exchange of a sample."""
+
+    prompt: str
+    sequence: TrainingSequence
+    advantage: float
+    reward: float
+    is_truncated: bool
+    has_zero_signal: bool
+
+
+def create_row(sample: TrainingSample, prompt_ids: list[int]) -> Row:
+    return Row(
+        sample.problem.prompt,
+        sample.build_sequence(prompt_ids, applies_loss_mask=True),
+        sample.advantage,
+        sample.record.reward,
+        sample._generation.finish_reason is not FinishReason.STOP,
+        sample.baseline is not None and sample.baseline.squared_deviation_sum == 0,
+    )
+
+
+def get_verified_reward(verified_reward: list[float], **_: Any) -> list[float]:
+    return verified_reward
+
+
+class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
+    """Each optimizer step trains once on all the rows of `read_rows`, however many there are."""
+
+    def __init__(self, model: Any, args: Any, max_importance_weight: float, **options: Any) -> None:
+        if not max_importance_weight >= 1:
+            raise ValueError(f"max_importance_weight is {max_importance_weight}; expected >= 1")
+        # It only drives TRL's loop, with one optimizer step per epoch.
+        prompts = [""] * (args.generation_batch_size // args.num_generations)
+        dataset = Dataset.from_dict({"prompt": prompts})
+        super().__init__(model, get_verified_reward, args, dataset, **options)
+        self.rollout_func = lambda *_: self._build_rollouts()
+        # TRL takes every completion without a final EOS token for truncated, also at a stop string.
+        self.mask_truncated_completions = False
+        self.max_importance_weight = max_importance_weight
+        self.step_metrics: dict[str, float] = {}
+        self._local_rows: list[Row] = []
+        self._loss_inputs: dict[str, Any] | None = None
+        self._loss_scale = 1.0
+
+    def read_rows(self) -> list[Row]:
+        """Return this rank's part of the next step."""
+        raise NotImplementedError
+
+    def compute_loss(self, model: Any, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
+        self._loss_inputs = dict(inputs)
+        try:
+            loss = super().compute_loss(model, self._loss_inputs, *args, **kwargs)
+        finally:
+            self._loss_inputs = None
+        return loss * self._loss_scale
+
+    def _get_per_token_logps_and_entropies(self, *args: Any, **kwargs: Any) -> Any:
+        """Inside the loss, also multiply the advantages by the importance weights.
+
+        TRL uses the sampled log-probabilities only with vLLM. Its loss reads the advantages after
+        this call, and is proportional to them, so the weights need no forward pass of their own.
+        """
+        result = super()._get_per_token_logps_and_entropies(*args, **kwargs)
+        if (inputs := self._loss_inputs) is not None:
+            weights = compute_importance_weights(
+                result[0], inputs["sampling_per_token_logps"], self.max_importance_weight
+            )
+            mask = (inputs["completion_mask"] * inputs["tool_mask"]).bool()
+            inputs["advantages"] = inputs["advantages"][:, None] * weights.where(mask, 1.0)
+            is_truncated = weights[mask] >= self.max_importance_weight * (1 - 1e-6)
+            sums = torch.stack([weights[mask].sum(), is_truncated.sum(), mask.sum()])
+            weight_sum, truncated_count, token_count = self.accelerator.reduce(sums, "sum").tolist()
+            if token_count:
+                metrics = self._metrics["train"]
+                metrics["importance_weight/mean"].append(weight_sum / token_count)
+                metrics["importance_weight/truncated_ratio"].append(truncated_count / token_count)
+        return result
+
+    def _generate_and_score_completions(self, _: Any) -> dict[str, Any]:
+        rows: list[Row] = gather_object(self.read_rows())
+        rank_count, pass_count = self.accelerator.num_processes, self.args.steps_per_generation
+        # TRL needs equal row counts on all ranks and in all passes. Padding repeats a row, masked.
+        local_count = math.ceil(len(rows) / rank_count)
+        padded_count = math.ceil(local_count / pass_count) * pass_count
+        start = self.accelerator.process_index * local_count
+        own_rows = rows[start : start + local_count]
+        self._local_rows = own_rows + rows[-1:] * (local_count - len(own_rows))
+        # TRL's own advantages are discarded, so its groups need only divide the rows.
+        group_size, self.num_generations = self.num_generations, 1  # type: ignore[has-type]
+        inputs = [{"prompt": row.prompt} for row in self._local_rows]
+        batch: dict[str, Any] = super()._generate_and_score_completions(inputs)
+        self.num_generations = group_size
+
+        device, masks_truncated = self.accelerator.device, self.args.mask_truncated_completions
+        batch["advantages"] = torch.tensor([row.advantage for row in self._local_rows]).to(device)
+        indexes = torch.arange(padded_count, device=device).clamp(max=local_count - 1)
+        batch = {key: value[indexes] if value.ndim else value for key, value in batch.items()}
+        is_trained = [not (masks_truncated and row.is_truncated) for row in own_rows]
+        is_trained += [False] * (padded_count - len(own_rows))
+        batch["tool_mask"] *= torch.tensor(is_trained, device=device)[:, None]
+        token_count = (batch["tool_mask"] * batch["completion_mask"]).sum()
+        batch["num_items_in_batch"] = self.accelerator.reduce(token_count, "sum")
+        if self.loss_type in _ROW_MEAN_LOSS_TYPES:
+            self._loss_scale = padded_count * rank_count / len(rows)
+        self._replace_metrics(rows, local_count * rank_count)
+        return batch
+
+    def _build_rollouts(self) -> dict[str, list[Any]]:
+        sequences = [row.sequence for row in self._local_rows]
+        return {
+            # Context tokens are part of the prompt.
+            "prompt_ids": [each.token_ids[: -len(each.loss_mask)].tolist() for each in sequences],
+            "completion_ids": [each.target_ids.tolist() for each in sequences],
+            "logprobs": [each.log_probabilities.tolist() for each in sequences],
+            "env_mask": [each.loss_mask.astype(int).tolist() for each in sequences],
+            "verified_reward": [row.reward for row in self._local_rows],
+        }
+
+    def _replace_metrics(self, rows: list[Row], logged_row_count: int) -> None:
+        """Replace those that TRL derives from its own groups, EOS tokens or padding rows."""
+        rewards = [row.reward for row in rows]
+        self.step_metrics = {
+            "reward": float(np.mean(rewards)),
+            "reward_std": float(np.std(rewards, ddof=min(1, len(rows) - 1))),
+            "frac_reward_zero_std": float(np.mean([row.has_zero_signal for row in rows])),
+            "completions/clipped_ratio": float(np.mean([row.is_truncated for row in rows])),
+        }
+        metrics = self._metrics["train"]
+        for name in list(metrics):
+            if name.startswith("rewards/") or name.endswith("_terminated_length"):
+                del metrics[name]
+        for name, value in self.step_metrics.items():
+            metrics[name][-1] = value
+        metrics["sample_count"].append(len(rows))
+        advantages = [row.advantage for row in rows + rows[-1:] * (logged_row_count - len(rows))]
+        logged = self._logs["advantages"]
+        for _ in range(min(len(logged), logged_row_count)):
+            logged.pop()
+        logged.extend(advantages)
