@@ -57,4 +57,9 @@ and 100 keys in a row, even without a delivery, keep every honest demand from th
 | 400 keys with no delivery | 3 of 12 | 42 of 60 |
 | 36 keys with one delivery each | Not measured | 41 of 60 |
 
-That is open. A fix needs both a draw that weights each session by its deliveries, once per task, and a gateway that keys without credit cannot keep from trying the others.
+So while admission is blocked, only a drawn demand gets the task before the 5 s have passed. Ahead of each turn, the gateway draws a waiting session from its last 1,024 deliveries, and asks for
+reopened tasks alone, which leaves the order for new tasks as it was. That doubles a waiting fleet's requests, to 40 a second for each gateway process. Its effect on the workloads was not measured.
+With the real waiting list on the state machine, the 400 keys then won none of 60, and the 36 keys won 65 of 250, with 0.23 of the deliveries.
+
+- A longer wait for keys without credit, not built: more keys outlast any wait, and one delivery each avoids it.
+- Charging a credit for a refused demand, not built: honest sessions would spend theirs in one rotation.

@@ -261,6 +261,7 @@ class History:
         operation = o.RequestLeases(
             session.worker_id, session.session_id, demand, self.draw_bool(0.05)
         )
+        operation.is_drawn = self.draw_bool(0.1)
         grant = self.submit_operation(session, operation)
         if grant.wait_reason == "throttled" and not session.leases and self.draw_bool(0.2):
             self.sessions.remove(session)

@@ -110,10 +110,13 @@ class Volunteer:
             )
         )
 
-    def request_grant(self, count, version=None, token_count=ALL_POSITIONS, reservations=()):
+    def request_grant(
+        self, count, version=None, token_count=ALL_POSITIONS, reservations=(), **flags
+    ):
         version = self.harness.state.version if version is None else version
         demand = Demand(version, count, self.last_sample_id, token_count, [*reservations])
-        grant = self.harness.apply_operation(RequestLeases(self.worker_id, self.session_id, demand))
+        request = RequestLeases(self.worker_id, self.session_id, demand, **flags)
+        grant = self.harness.apply_operation(request)
         self.last_sample_id = max([self.last_sample_id, *(x.sample_id for x in grant.leases)])
         return grant
 

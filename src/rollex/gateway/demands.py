@@ -6,6 +6,8 @@ few at a time, so an idle fleet costs the ledger a constant rate of requests.
 
 import asyncio
 import heapq
+import random
+from collections import deque
 from collections.abc import Callable
 from itertools import cycle, islice
 from statistics import fmean
@@ -24,6 +26,7 @@ _MAX_PROBES = 512
 _UNMEASURED_SPEED_FACTOR = 3
 # One in this many turns of the probation list goes by arrival, so that no session waits forever.
 _ARRIVAL_TURN_INTERVAL = 8
+_RECENT_DELIVERY_COUNT = 1024
 
 
 class WaitingList:
@@ -37,6 +40,7 @@ class WaitingList:
         """Probe the front of the list, doubling the number of probes while all are served."""
         probe_count = 1
         while True:
+            await self.offer_reopened_tasks()
             front = self.select_trackers(probe_count)
             served_count = sum(await asyncio.gather(*[tracker.probe() for tracker in front]))
             if front and served_count == len(front):
@@ -47,6 +51,29 @@ class WaitingList:
 
     def select_trackers(self, count: int) -> list["DemandTracker"]:
         return list(islice(self.trackers, count))
+
+    async def offer_reopened_tasks(self) -> None:
+        """Only the demands that wait for admission can take one."""
+
+
+class AdmissionList(WaitingList):
+    """Offers reopened tasks in proportion to recent deliveries, since waiting keys are free.
+
+    A task's last holder knows its seeds, and must not choose the next (journal/task-reissue.md).
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.deliverers: deque[DemandTracker] = deque(maxlen=_RECENT_DELIVERY_COUNT)
+
+    async def offer_reopened_tasks(self) -> None:
+        """Draw waiting demands, doubling their number while all are served."""
+        draw_count = 1
+        while self.trackers and (waiting := [x for x in self.deliverers if x in self.trackers]):
+            drawn = dict.fromkeys(random.choices(waiting, k=draw_count))
+            if not all(await asyncio.gather(*[x.probe(is_drawn=True) for x in drawn])):
+                return
+            draw_count = min(2 * draw_count, _MAX_PROBES)
 
 
 class ProbationList(WaitingList):
@@ -79,7 +106,7 @@ class ProbationList(WaitingList):
 
 class WaitingLists:
     def __init__(self) -> None:
-        self.admission = WaitingList()
+        self.admission = AdmissionList()
         self.audit = WaitingList()
         self.probation = ProbationList(self.audit)
         # These reasons end for many workers at once. The others end with a worker's own event.
@@ -128,13 +155,17 @@ class DemandTracker:
         self._has_new_demand = True
         self._request_for_new_demand()
 
+    def record_delivery(self, token_count: int) -> None:
+        self.meter.record_delivery(token_count)
+        self._waiting_lists.admission.deliverers.append(self)
+
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
         if self._wait_reason in (WaitReason.THROTTLED, WaitReason.STANDBY):
             self._has_new_demand = True
             self._request_for_new_demand()
 
-    async def probe(self) -> bool:
+    async def probe(self, *, is_drawn: bool = False) -> bool:
         """Try the demand in its turn, and return whether it got a lease or left the list."""
         if self._channel.is_closed:
             self.close()
@@ -143,7 +174,7 @@ class DemandTracker:
             return False
         # A renewal in progress does not delay the turn: the ledger applies the two in order.
         is_served: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self._submit_request(self._demand, is_served)
+        self._submit_request(self._demand, is_served, is_drawn)
         return await is_served
 
     def close(self) -> None:
@@ -165,12 +196,15 @@ class DemandTracker:
         reservations, self._reservations = self._reservations, []
         self._submit_request(replace(demand, count=count, reservations=reservations), None)
 
-    def _submit_request(self, demand: Demand, is_served: asyncio.Future[bool] | None) -> None:
+    def _submit_request(
+        self, demand: Demand, is_served: asyncio.Future[bool] | None, is_drawn: bool = False
+    ) -> None:
         def handle_result(result: OperationResult) -> None:
             self._request_count -= 1
             waiting_list = self._waiting_list
             if isinstance(result, Grant):
-                self._handle_grant(demand, result, is_reply=is_served is None)
+                is_turn = demand.count > 0 and not is_drawn
+                self._handle_grant(result, is_turn=is_turn, is_reply=is_served is None)
             elif isinstance(result, Refusal):
                 # Otherwise it would stay at the front, and be the only one that is probed.
                 self._join_list(None)
@@ -187,11 +221,11 @@ class DemandTracker:
         probation = self._waiting_lists.probation
         is_out_of_turn = bool(probation.trackers) and self._waiting_list is not probation
         operation = RequestLeases(
-            self._worker_id, self._session_id, demand, is_out_of_turn, is_served is None
+            self._worker_id, self._session_id, demand, is_out_of_turn, is_served is None, is_drawn
         )
         self._intake.submit_operation(operation, handle_result)
 
-    def _handle_grant(self, requested: Demand, grant: Grant, *, is_reply: bool) -> None:
+    def _handle_grant(self, grant: Grant, *, is_turn: bool, is_reply: bool) -> None:
         demand = self._demand
         new_ids = [x.sample_id for x in grant.leases if x.sample_id > demand.last_sample_id]
         if new_ids:
@@ -199,10 +233,12 @@ class DemandTracker:
             self._demand = replace(demand, count=count, last_sample_id=max(new_ids))
             self._channel.budget.credit_leases(new_ids)
             self.meter.record_grant(len(new_ids))
-        if requested.count > 0:
+        if is_turn:
             self._join_list(self._waiting_lists.find_list(grant.wait_reason))
             if self._waiting_list is not None and grant.wait_reason is not None:
                 self._waiting_list.reason = grant.wait_reason
+        elif self._demand.count == 0:
+            self._join_list(None)
         elif self._waiting_list is not None:
             grant.wait_reason = self._waiting_list.reason
         has_changed = (

@@ -42,6 +42,8 @@ class RequestLeases(_Operation):
     is_out_of_turn: bool = False
     # False if the gateway repeats a waiting demand by itself, which must not renew the session.
     is_heartbeat: bool = True
+    # The gateway drew this waiting demand from recent deliveries. It gets only reopened tasks.
+    is_drawn: bool = False
 
 
 class CommitSample(_Operation):

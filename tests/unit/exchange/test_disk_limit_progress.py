@@ -33,9 +33,12 @@ def create_limited_run(max_batch_samples=STEP_SAMPLE_COUNT, **retention):
 
 
 def deliver_samples(harness, volunteer, max_count=STEP_SAMPLE_COUNT):
-    """Return how many leases were granted."""
+    """Return how many leases were granted. As in a gateway, a refused demand is drawn."""
     count = 0
-    while count < max_count and (leases := volunteer.request_grant(1).leases):
+    while count < max_count and (
+        leases := volunteer.request_grant(1).leases
+        or volunteer.request_grant(1, is_drawn=True).leases
+    ):
         volunteer.submit(leases[0], token_count=TOKEN_COUNT)
         count += 1
     harness.verify_all()

@@ -14,7 +14,6 @@ from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import RECEIPTS, Harness, check_invariants, hash_text
-from tests.support.known_issues import mark_known_issue
 
 
 def lease_and_reserve(token_counts):
@@ -169,30 +168,3 @@ def test_only_an_acknowledged_sample_may_be_revealed_in_an_old_format():
 def test_malformed_reservations_are_refused(fields):
     with pytest.raises(RefusedError, match=Reason.MALFORMED):
         decode_worker_message(msgspec.msgpack.encode(("demand", 0, 0, 0, *fields)))
-
-
-@mark_known_issue("a demand that waits for the learner costs no delivery, and keys are free")
-@pytest.mark.parametrize(("key_count", "delivery_count"), [(400, 0), (36, 1)])
-def test_colluder_cannot_win_reopened_tasks_with_waiting_keys(key_count, delivery_count):
-    """As in a gateway's waiting list, one demand is tried every 50 ms, in rotation."""
-    harness = Harness(verification=VerificationSettings(0, 0, probation_count=0))
-    honest = [harness.add_volunteer() for _ in range(12)]
-    colluders = [harness.add_volunteer() for _ in range(key_count)]
-    readers = [harness.add_volunteer() for _ in range(60)]
-    leases = [reader.take_lease() for reader in readers]
-    for volunteer in honest:
-        volunteer.submit_samples(10)
-    for volunteer in colluders:
-        volunteer.submit_samples(delivery_count)
-    while filling_leases := honest[0].request_grant(1).leases:
-        honest[0].submit(*filling_leases)
-    rotation, win_count = itertools.cycle([*honest, *colluders]), 0
-    for reader, lease in zip(readers, leases, strict=True):
-        harness.state.mean_sample_ms = 5000
-        reader.release(lease)
-        while not (reissued := (volunteer := next(rotation)).request_grant(1).leases):
-            harness.time_ms += 50
-        volunteer.submit(*reissued)
-        win_count += volunteer in colluders
-    # The colluders made under a quarter of the earlier deliveries.
-    assert win_count <= len(leases) / 3

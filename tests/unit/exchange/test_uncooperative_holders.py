@@ -120,8 +120,9 @@ def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_hold
     assert stranger.request_grant(1).leases == []
     lease = take_task(honest, held.task_id)
     harness.advance_time(0.5)
-    lease = lease or take_task(honest, held.task_id)
-    assert lease is not None
+    # The refused demand waits in the gateway, which draws it.
+    [lease] = [lease] if lease else honest.request_grant(1, is_drawn=True).leases
+    assert lease.task_id == held.task_id
     if is_holder_first:
         holder.submit(held)
     else:

@@ -78,7 +78,8 @@ def request_leases(state: CellState, operation: RequestLeases) -> Grant:
             if operation.is_out_of_turn and state.workers[session.worker_id].probation_remaining:
                 wait_reason = WaitReason.PROBATION_QUEUE
             else:
-                wait_reason = _grant_leases(state, session, demand.count - unseen_count, samples)
+                grant_leases = _grant_reopened_tasks if operation.is_drawn else _grant_leases
+                wait_reason = grant_leases(state, session, demand.count - unseen_count, samples)
                 for sample in samples[unseen_count:]:
                     reserve_first_tokens(state, sample, demand.token_count)
     grant = Grant([*map(_describe_lease, samples)], cancelled_ids, wait_reason, demand.version)
@@ -132,6 +133,24 @@ def _grant_leases(
     if count and is_standby:
         return WaitReason.STANDBY
     return (find_admission_block(state) or WaitReason.LEARNER_BUSY) if count else wait_reason
+
+
+def _grant_reopened_tasks(
+    state: CellState, session: Session, count: int, leases: list[Sample]
+) -> WaitReason | None:
+    """The rest of the demand goes on waiting in the gateway, so there is no reason to return."""
+    version = session.version
+    if not state.reopened_group_ids or version is None or not is_leasable_version(state, version):
+        return None
+    if is_on_standby(state, session) or (state.verification.is_behind and lacks_verifiers(state)):
+        return None
+    count, _ = _limit_demand(state, session, count)
+    limit = count + _MAX_SKIPPED_GROUPS
+    for group_id in [*_select_group_ids(state, session, state.reopened_group_ids, limit)]:
+        group = state.groups[group_id]
+        if count and _is_suitable(state, session, group, is_drawn=True):
+            count -= _lease_from(state, session, version, group, count, leases)
+    return None
 
 
 def _lease_tasks(
@@ -281,7 +300,14 @@ def _describe_lease(sample: Sample) -> Lease:
     )
 
 
-def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bool = False) -> bool:
+def _is_suitable(
+    state: CellState,
+    session: Session,
+    group: Group,
+    is_placed: bool = False,
+    *,
+    is_drawn: bool = False,
+) -> bool:
     """Return whether the session is likely to finish a task of `group` well inside the window."""
     if _has_waited_for_match(state, group):
         return True
@@ -291,6 +317,9 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
             return True
         # Each chance at a reopened task costs a delivery, and the time to use it is unknown.
         if state.time_ms < group.opened_at_ms or not session.delivery_credit:
+            return False
+        # A demand that gets no new task keeps its credit, so only the gateway's draw is a chance.
+        if not is_drawn and find_admission_block(state) is not None:
             return False
         if group.avoided_worker_id == session.worker_id or not is_reliable(
             state.workers[session.worker_id]
