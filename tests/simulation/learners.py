@@ -285,6 +285,9 @@ class Learner(_Rank):
     def _add_snapshot(self, stored: commands.StoredArtifact) -> Process:
         snapshot = replace(stored, artifact=replace(stored.artifact, base_version=None))
         yield from self._ledger.call(commands.AddSnapshot(self._epoch, snapshot))
+        if stored.artifact.version > 1:
+            delta = replace(stored, artifact=replace(stored.artifact, base_version=0))
+            yield from self._ledger.call(commands.AddMergedDelta(self._epoch, delta))
 
     def _add_checkpoint(self, resumption: commands.Resumption, version: int) -> Process:
         """Commit a checkpoint of a version that the session has replayed."""

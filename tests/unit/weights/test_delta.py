@@ -1,5 +1,6 @@
 import json
 import math
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -125,3 +126,16 @@ def test_only_float_dtypes_can_be_non_finite() -> None:
     check_finite(build_file({"w": ("U16", infinity)}))
     with pytest.raises(RefusedError, match="NaN or infinity"):
         check_finite(build_file({"w": ("BF16", infinity)}))
+
+
+def test_dense_patch_needs_memory_for_a_few_blocks_only(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("rollex.weights.format.delta.MAX_BLOCK_BYTES", 10_000)
+    old = np.zeros(2_000_000, np.uint8)
+    base, target = bytearray(save({"w": old})), save({"w": old + 1})
+    patch = Delta(b"".join(encode_delta(base, target))).prepare_patch(base)
+    tracemalloc.start()
+    patch.write_changes()
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert base == target
+    assert peak_bytes < len(base)

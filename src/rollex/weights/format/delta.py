@@ -226,7 +226,13 @@ def _run_writes(writes: list[Callable[[], object]], byte_count: int) -> None:
     """Each thread takes one long task, because a single write is as short as its dispatch."""
     thread_count = choose_thread_count(byte_count)
     tasks = [writes[index::thread_count] for index in range(thread_count)]
-    list(map_in_order(lambda task: [write() for write in task], tasks, byte_count))
+
+    def run_task(task: list[Callable[[], object]]) -> None:
+        # The result of a write has 8 bytes for each change, so none may be kept.
+        for write in task:
+            write()
+
+    list(map_in_order(run_task, tasks, byte_count))
 
 
 def _align_spans(base: Buffer, target: Buffer) -> list[_Span]:
