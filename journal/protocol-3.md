@@ -21,7 +21,7 @@ notices. Version 3 had to leave room for them without containing stubs. Only wha
 | Feature | On the wire | Why nothing else changes |
 |---|---|---|
 | Exact int8 engine | Nothing | A position's seed is 64 bits from BLAKE3, with no floating point. The engine may use it for an inverse CDF, or expand it into Gumbel noise per token ID, which the screen needs. `derive_seeds` gives a whole array for a device, at one hash call per 64 positions |
-| Observations of tool use | A seventh payload element, `[[start, count], ...]`, present only if there are any | See below |
+| Observations of tool use | A seventh payload element, present only if there are any. [As built](tool-replay.md), it holds their tokens | See below |
 | Worker capabilities | A list of names at the end of `hello`, such as `tools` | The scheduler filters leases by it. A worker without the field has none |
 | Minimum release | Nothing | `hello` already has `release`, and a `refusal` with `unsupported_format` is printed and ends the worker |
 | Recommended release | A key in the signed `Manifest` | Older workers ignore it. It is signed because it tells a volunteer to install something |
