@@ -29,6 +29,14 @@ SYNTHETIC_RUN = {
     "run.min_batch_samples": BATCH_SAMPLE_COUNT,
     "run.max_batch_samples": BATCH_SAMPLE_COUNT,
 }
+# For a tiny language model, with the plug-ins of `install_plugins`.
+PARITY_RUN = {
+    "run.environment": {"name": "parity"},
+    "run.sampling.max_tokens": 8,
+    # The screen skips re-executed samples.
+    "run.verification": {"max_audit_rate": 0.05, "probation_count": 0},
+    "verifier.process_count": 1,
+}
 
 
 @contextlib.asynccontextmanager

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.queries import GetStatus, ListSteps
-from tests.support.cluster import open_cluster, start_worker
+from tests.support.cluster import PARITY_RUN, open_cluster, start_worker
 from tests.support.plugins import install_plugins
 from tests.unit.policies.test_huggingface import create_policy, huggingface, torch
 from tests.unit.policies.test_huggingface_export import list_values
@@ -40,11 +40,7 @@ async def test_two_ranks_train_a_sharded_model_and_resume(tmp_path, monkeypatch)
     model.save_pretrained(model_directory)
     run = {
         "run.policy": {"name": "huggingface", "options": {"model": str(model_directory)}},
-        "run.environment": {"name": "parity"},
-        "run.sampling.max_tokens": 8,
-        # The screen skips re-executed samples.
-        "run.verification": {"max_audit_rate": 0.05, "probation_count": 0},
-        "verifier.process_count": 1,
+        **PARITY_RUN,
     }
     async with open_cluster(tmp_path / "cluster", **run) as cluster:
         await start_worker(cluster, "worker", "ana")

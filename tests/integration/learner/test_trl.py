@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from rollex.protocol.queries import GetStatus, ListSteps
-from tests.support.cluster import BATCH_SAMPLE_COUNT, open_cluster, start_worker
+from tests.support.cluster import BATCH_SAMPLE_COUNT, PARITY_RUN, open_cluster, start_worker
 from tests.support.int8_models import write_seeded_model
 from tests.support.plugins import install_plugins
 
@@ -28,13 +28,12 @@ async def cluster(request, tmp_path, monkeypatch):
     monkeypatch.setenv("OMP_NUM_THREADS", "1")
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
     model_directory = write_seeded_model(tmp_path / "model")
+    # TRL needs a token for padding.
+    tokenizer_settings = {"tokenizer_class": "PreTrainedTokenizerFast", "eos_token": "end"}
+    (model_directory / "tokenizer_config.json").write_text(json.dumps(tokenizer_settings))
     run = {
         "run.policy": {"name": request.param, "options": {"model": str(model_directory)}},
-        "run.environment": {"name": "parity"},
-        "run.sampling.max_tokens": 8,
-        # The screen skips re-executed samples.
-        "run.verification": {"max_audit_rate": 0.05, "probation_count": 0},
-        "verifier.process_count": 1,
+        **PARITY_RUN,
     }
     async with open_cluster(tmp_path / "cluster", **run) as cluster:
         await start_worker(cluster, "worker", "ana")
@@ -98,3 +97,12 @@ async def test_one_rank_resumes_the_run_of_two(cluster, tmp_path):
     steps = read_steps(directory) + read_steps(directory, 1)
     assert [(step, len(ids)) for step, ids in steps] == [(0, 8), (1, 8), (2, 16), (0, 8), (1, 8)]
     await check_lineage(cluster, [each for _, ids in steps for each in ids], 3)
+
+
+@pytest.mark.parametrize("cluster", ["int8"], indirect=True)
+async def test_example_publishes_versions_and_keeps_one_checkpoint(cluster, tmp_path):
+    command = [sys.executable, Path(__file__).parents[3] / "examples" / "train_trl.py"]
+    command += [f"--config={cluster.config_path}", f"--checkpoint-dir={tmp_path / 'output'}"]
+    await asyncio.to_thread(subprocess.run, [*command, "--until-version=2"], check=True)
+    assert len({step.weights_hash for step in await cluster.ledger.query(ListSteps())}) == 3
+    assert [path.name for path in tmp_path.glob("output/*/checkpoint-*")] == ["checkpoint-2"]
