@@ -38,6 +38,8 @@ class Capabilities(Struct):
     fingerprint: bytes
     # Empty unless the policy is a `ThreadedPolicy` that has started its engine.
     device_name: str
+    # Why `fingerprint` is not `Setup.run_fingerprint`, if the policy's `explain_fingerprint` knows.
+    fingerprint_explanation: str = ""
 
 
 class WeightsReference(Struct):

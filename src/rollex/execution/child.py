@@ -129,14 +129,17 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         device_name = ""
         if setup.engine is not None and isinstance(policy, ThreadedPolicy):
             device_name = policy.start_engine(setup.engine, setup.sampling)
-        fingerprint = policy.compute_fingerprint()
+        fingerprint, explanation = policy.compute_fingerprint(), ""
+        is_different = setup.run_fingerprint not in (None, fingerprint)
+        if is_different and hasattr(policy, "explain_fingerprint"):
+            explanation = policy.explain_fingerprint(setup.run_fingerprint)
     except Exception as error:
         detail = build_failure(error).detail
         _write_replies(replies, [Failure(f"the policy's self-test failed: {detail}")])
         return
     # The files that a policy uses during an outage of their source may be outdated.
     outage = getattr(policy, "outage", None)
-    if isinstance(outage, UnavailableError) and setup.run_fingerprint not in (None, fingerprint):
+    if isinstance(outage, UnavailableError) and is_different and not explanation:
         detail = f"{outage}; the cached files do not give the run's fingerprint"
         _write_replies(replies, [Failure(detail, is_machine_fault=True)])
         return
@@ -147,6 +150,7 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         can_switch_versions=can_switch_versions(policy),
         fingerprint=fingerprint,
         device_name=device_name,
+        fingerprint_explanation=explanation,
     )
     _write_replies(replies, [capabilities])
     # The parent compares them too, but not after a start that was cancelled.

@@ -84,7 +84,7 @@ class ChildProcess:
         return is_running and self._unread_reply_count == 0
 
     async def start(self) -> calls.Capabilities:
-        """Replace the process by a new one, or raise `PluginError` or `FingerprintChangedError`."""
+        """Replace the process by a new one, or raise `PluginError` or `RefusedError`."""
         await self.kill()
         started_at = time.monotonic()
         thread_limits = dict.fromkeys(_THREAD_VARIABLES, str(self._thread_count))
@@ -107,6 +107,9 @@ class ChildProcess:
             error_type = PolicyUnavailableError if result.is_machine_fault else PluginError
             raise error_type(result.detail)
         if self._setup.fingerprint is None:
+            if result.fingerprint_explanation:
+                await self.kill()
+                raise RefusedError(Reason.SELF_TEST_FAILED, result.fingerprint_explanation)
             self._setup.fingerprint = result.fingerprint
         elif result.fingerprint != self._setup.fingerprint:
             await self.kill()

@@ -10,11 +10,13 @@ import pytest
 from msgspec.structs import replace
 
 from rollex import create_screen
+from rollex.execution import calls
+from rollex.execution.process import ChildProcess
 from rollex.learner.batches import TrainingSample
 from rollex.policies import load_policy
 from rollex.policies.interface import Agreement, GenerationRequest
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RefusedError, RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.prompts import encode_conversation
@@ -218,6 +220,18 @@ def test_weights_of_another_architecture_are_an_error_and_change_the_fingerprint
         deep.generate_tokens(create_weights(shallow, 0), REQUESTS)
     assert shallow.compute_fingerprint() != deep.compute_fingerprint()
     assert create_policy(tmp_path).compute_fingerprint() == deep.compute_fingerprint()
+
+
+async def test_worker_with_another_transformers_release_names_that_of_the_run(
+    tmp_path, monkeypatch
+):
+    policy = create_policy(tmp_path)
+    monkeypatch.setattr("rollex.policies.huggingface.policy.transformers.__version__", "5.3.1")
+    assert policy.explain_fingerprint(bytes(32)) == ""
+    spec = PluginSpec("huggingface", {"model": str(tmp_path)})
+    setup = calls.Setup(spec, None, SamplingParameters(), None, policy.compute_fingerprint())
+    with pytest.raises(RefusedError, match=r"the run needs transformers 5\.3, and"):
+        await ChildProcess(setup, 1).start()
 
 
 @pytest.mark.parametrize("model_type", ["gemma2", "gemma3"])

@@ -106,10 +106,30 @@ class HuggingFacePolicy(TextPolicy):
 
     def compute_fingerprint(self) -> bytes:
         """Covers what must agree exactly. A minor release may change an architecture's formulas."""
-        release = transformers.__version__.split(".")[:2]
+        return self._compute_fingerprints([transformers.__version__.split(".")[:2]])[0]
+
+    def explain_fingerprint(self, run_fingerprint: bytes) -> str:
+        """Name the minor release of `transformers` that gives `run_fingerprint`, if one does."""
+        newest_major = int(transformers.__version__.partition(".")[0]) + 1
+        releases = [
+            [str(major), str(minor)] for major in range(5, newest_major + 1) for minor in range(100)
+        ]
+        fingerprints = self._compute_fingerprints(releases)
+        if run_fingerprint not in fingerprints:
+            return ""
+        release = ".".join(releases[fingerprints.index(run_fingerprint)])
+        return (
+            f"the run needs transformers {release}, and this machine has "
+            f"{transformers.__version__}: pip install 'transformers=={release}.*'"
+        )
+
+    def _compute_fingerprints(self, releases: list[list[str]]) -> list[bytes]:
         noise_order = draw_noise(0, 0, 64).argsort().tolist()
-        facts = (release, self.encode_prompt(_FINGERPRINT_PROMPT), noise_order)
-        return blake3(self.files.digest + repr(facts).encode()).digest()
+        prompt_ids, digest = self.encode_prompt(_FINGERPRINT_PROMPT), self.files.digest
+        return [
+            blake3(digest + repr((release, prompt_ids, noise_order)).encode()).digest()
+            for release in releases
+        ]
 
     @cached_property
     def network(self) -> Network:
