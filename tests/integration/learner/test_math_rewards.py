@@ -59,7 +59,7 @@ async def test_a_run_of_0_6_0_continues_and_no_claim_convicts(tmp_path, monkeypa
     stored = [Problem(PROMPT, {"rules_version": 4, "answer": r"34 \mathrm{~cm}"})]
     async with open_cluster(tmp_path / "run", **overrides) as cluster:
         with monkeypatch.context() as earlier_release:
-            earlier_release.setattr(MathEnvironment, "load_problems", lambda _self: stored)
+            earlier_release.setattr(MathEnvironment, "iterate_problems", lambda _self: stored)
             async with connect_learner(cluster.config_path) as client:
                 await client.open_session(lambda: build_trainer_state(0))
         # Its claims are higher than the scores, as those under other rules can be.

@@ -22,7 +22,7 @@ async def resume_problems(cluster):
 async def test_a_run_resumes_with_the_problems_that_0_4_0_stored(tmp_path, monkeypatch):
     path = write_rows(tmp_path / "train.jsonl", [{"question": "?", "answer": "1e-3"}])
     stored = [Problem("?", {"rules_version": 2, "answer": "1e-3"})]
-    monkeypatch.setattr(MathEnvironment, "load_problems", lambda _self: stored)
+    monkeypatch.setattr(MathEnvironment, "iterate_problems", lambda _self: stored)
     async with open_memory_cluster(environment=PluginSpec("math", {"path": path})) as cluster:
         monkeypatch.undo()
         assert await resume_problems(cluster) == stored
