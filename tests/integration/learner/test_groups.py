@@ -111,6 +111,7 @@ async def test_lower_max_lag_starts_after_the_last_step_that_exceeds_it(has_seal
     for step in (3, 4):
         harness.advance_time()
         harness.volunteer = harness.add_volunteer()
+        harness.skip_reissue_wait()
         for _ in range(8):
             harness.deliver_samples(harness.volunteer.request_grant(1).leases)
         lag = max(step - sample.record.version for sample in await harness.collect_samples())

@@ -88,6 +88,8 @@ async def test_after_sleep_it_reconnects_and_drops_dead_leases_without_penalty(
     sleeper.link.is_offline = True
     await sleeper.wait_until(lambda: sleeper.events["disconnected"])
     await cluster.ledger.advance_time(2 * SESSION_TIMEOUT_S)
+    # The lost task is offered to a worker without deliveries after at most 10 s.
+    await cluster.ledger.advance_time(10)
     await cluster.add_volunteer().submit_samples()
 
     sleeper.link.silent_urls.clear()
