@@ -5,18 +5,29 @@ import gc
 import weakref
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollex.protocol.errors import CorruptDataError, RefusedError
-from rollex.protocol.swarm import MAX_PEER_DATA_BYTES, PieceChosen, PiecesMissing
+from rollex.protocol.swarm import (
+    MAX_PEER_DATA_BYTES,
+    PeerMessage,
+    PieceChosen,
+    PieceData,
+    PiecesMissing,
+)
 from rollex.weights.cache.download import Download
+from rollex.weights.swarm.downloader import Downloader
 from rollex.weights.swarm.network import PeerNetwork
+from rollex.weights.swarm.pieces import PieceFile, decode_mask
 from rollex.weights.swarm.source import SwarmSource
+from rollex.weights.swarm.transfer import Transfer
 from rollex.weights.swarm.transport import HttpTransport
 from tests.support.weights import VersionChain
 
 
 class RecordingLink:
+    link_id = 1
     receiver_value = 1.0
     unsent_bytes = 0
     is_closed = False
@@ -74,8 +85,45 @@ async def test_unanswered_offer_does_not_keep_a_deleted_file_in_memory(sharer):
     download = weakref.ref(sharer.downloads.pop(sharer.digest))
     gc.collect()
     assert download() is None
-    with pytest.raises(CorruptDataError):
-        sharer.uploader.handle_message(link, PieceChosen(0, b""))
+    sharer.uploader.handle_message(link, PieceChosen(0, b""))
+    assert link.messages[1:] == [PieceData(b"")]
+
+
+async def test_choice_of_a_piece_that_was_not_offered_is_refused(sharer):
+    link = sharer.request_first_piece()
+    piece_index = decode_mask(link.messages[0].mask).bit_length()
+    with pytest.raises(CorruptDataError, match="was not offered"):
+        sharer.uploader.handle_message(link, PieceChosen(piece_index, b""))
+
+
+async def test_link_outlasts_a_file_that_is_dropped_during_an_offer(sharer):
+    download = sharer.downloads[sharer.digest]
+    file = PieceFile(sharer.chain.artifacts[0], Download(sharer.digest, download.index))
+    downloader = Downloader(lambda _: None)
+    to_source, to_receiver = RecordingLink(), RecordingLink()
+    transfer = Transfer(file, lambda: None, downloader.announce_open_pieces)
+
+    def deliver_messages(link, handler, handler_link):
+        while link.messages:
+            message = link.messages.pop(0)
+            handler.handle_message(
+                handler_link, msgpack.decode(msgpack.encode(message), type=PeerMessage)
+            )
+
+    downloader.set_transfer(transfer)
+    downloader.handle_open(to_source)
+    sharer.uploader.handle_open(to_receiver)
+    deliver_messages(to_source, sharer.uploader, to_receiver)
+    deliver_messages(to_receiver, downloader, to_source)
+    assert transfer.open_mask != file.full_mask
+    del sharer.downloads[sharer.digest]
+    deliver_messages(to_source, sharer.uploader, to_receiver)
+    deliver_messages(to_receiver, downloader, to_source)
+    assert transfer.open_mask == file.full_mask
+    sharer.downloads[sharer.digest] = download
+    deliver_messages(to_source, sharer.uploader, to_receiver)
+    deliver_messages(to_receiver, downloader, to_source)
+    assert [type(message) for message in to_source.messages] == [PieceChosen]
 
 
 async def test_receiver_that_accepts_an_offer_without_reading_is_refused(sharer):

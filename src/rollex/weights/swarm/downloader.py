@@ -90,14 +90,16 @@ class Downloader:
     def handle_close(self, link: Link) -> None:
         source = self._sources.pop(link, None)
         self._send_request(LinkChanged(link.link_id, is_open=False))
-        if source is not None and source.piece is not None:
-            source.piece.timer.cancel()
-            source.piece.transfer.release_pieces(1 << source.piece.index)
+        if source is not None:
+            _release_piece(source)
 
     def handle_message(self, link: Link, message: PeerMessage) -> None:
         source = self._sources[link]
         if isinstance(message, PieceData) and source.piece is not None:
-            self._add_data(source, source.piece, message.data)
+            if message.data:
+                self._add_data(source, source.piece, message.data)
+            else:
+                _release_piece(source)
         elif isinstance(message, PiecesOffered) and source.piece is None:
             source.waiting_offer = message
             self._answer_offer(source)
@@ -175,6 +177,13 @@ class Downloader:
     def _finish_writing(self, source: _Source) -> None:
         source.writing = None
         self._answer_offer(source)
+
+
+def _release_piece(source: _Source) -> None:
+    piece, source.piece = source.piece, None
+    if piece is not None:
+        piece.timer.cancel()
+        piece.transfer.release_pieces(1 << piece.index)
 
 
 async def _write_piece(piece: _Piece) -> None:

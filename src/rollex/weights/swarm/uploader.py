@@ -44,6 +44,7 @@ class _Receiver:
     # From an offer until it is declined or its piece is sent. The file itself is not kept,
     # because a receiver that never answers would keep a copy of the model in memory.
     offered_digest: bytes | None = None
+    offered_mask: int = 0
     is_queued: bool = False
     # Since the last version, by index digest.
     offer_counts: Counter[bytes] = field(default_factory=Counter)
@@ -118,16 +119,7 @@ class Uploader:
                 self._end_offer(receiver)
                 receiver.offered_digest = None
         elif isinstance(message, PieceChosen):
-            file = self._get_file(digest := self._end_offer(receiver))
-            if file is None or not file.present_mask >> message.piece_index & 1:
-                raise CorruptDataError(f"piece {message.piece_index} is not available")
-            chunks = file.get_chunks(message.piece_index)
-            for is_forwarded, (requested_digest, _) in receiver.requests.items():
-                if requested_digest == digest:
-                    receiver.requests[is_forwarded] = digest, decode_mask(message.mask)
-            receiver.is_queued = True
-            self._queued_bytes += file.download.index.count_bytes(chunks)
-            self._queue.put_nowait((receiver, file.download, chunks))
+            self._handle_choice(receiver, message)
         else:
             raise CorruptDataError(f"a receiver sent {type(message).__name__}")
         if not receiver.is_queued:
@@ -147,6 +139,23 @@ class Uploader:
         if delay_s < math.inf:
             # Timers can fire a millisecond early.
             self._timer = asyncio.get_running_loop().call_later(delay_s + 0.002, self.make_offers)
+
+    def _handle_choice(self, receiver: _Receiver, choice: PieceChosen) -> None:
+        file = self._get_file(digest := self._end_offer(receiver))
+        if not receiver.offered_mask >> choice.piece_index & 1:
+            raise CorruptDataError(f"piece {choice.piece_index} was not offered")
+        for is_forwarded, (requested_digest, _) in receiver.requests.items():
+            if requested_digest == digest:
+                receiver.requests[is_forwarded] = digest, decode_mask(choice.mask)
+        if file is None or not file.present_mask >> choice.piece_index & 1:
+            # The file was dropped after the offer. Empty data withdraws the piece.
+            receiver.link.send_message(PieceData(b""))
+            receiver.offered_digest = None
+            return
+        chunks = file.get_chunks(choice.piece_index)
+        receiver.is_queued = True
+        self._queued_bytes += file.download.index.count_bytes(chunks)
+        self._queue.put_nowait((receiver, file.download, chunks))
 
     def _compute_offer_delay_s(self, bytes_per_s: float) -> float:
         """Return how long the uplink needs no further offer, unless a message or a piece ends."""
@@ -184,7 +193,7 @@ class Uploader:
         if best is None:
             return False
         receiver, digest, file = best
-        receiver.offered_digest = digest
+        receiver.offered_digest, receiver.offered_mask = digest, file.present_mask
         receiver.offer_counts[digest] += 1
         self._offers[receiver] = time.monotonic(), file.piece_bytes
         offer = PiecesOffered(digest, encode_mask(file.present_mask))
