@@ -28,7 +28,7 @@ _PieceMask = Annotated[bytes, Meta(max_length=MAX_PIECE_COUNT // 8)]
 class Priority(IntEnum):
     """A sender at its rate limit gives most of the rate to the streams with the lowest value."""
 
-    # The receiver passes these bytes on to others.
+    # The receiver passes these bytes on to others, or they are reserved for its join.
     FORWARDED = 0
     NEWEST = 1
     # An older delta.
@@ -171,7 +171,7 @@ class PieceChosen(_Message, frozen=True, tag=3):
 
 
 class PieceData(_Message, frozen=True, tag=4):
-    """The next bytes of the chosen piece."""
+    """The next bytes of the chosen piece. Empty `data` withdraws the piece."""
 
     data: Annotated[bytes, Meta(max_length=MAX_PEER_DATA_BYTES)]
 

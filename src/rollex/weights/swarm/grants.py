@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.swarm import DownloadGrant, GrantEnded, Priority
 from rollex.weights.swarm import pieces
+from rollex.weights.swarm.joins import JoinQueue
 from rollex.weights.swarm.member import Member
 from rollex.weights.swarm.pieces import Catalog, count_pieces
 from rollex.weights.swarm.tokens import create_token
@@ -54,6 +55,7 @@ class GrantQueue:
 
     def __init__(self, roots: Sequence[Root], catalog: Catalog) -> None:
         self.token_key = bytes(32)
+        self.joins = JoinQueue(catalog, sum(root.bytes_per_s for root in roots))
         self._roots = roots
         self._catalog = catalog
         self._step_s = math.inf
@@ -147,6 +149,7 @@ class GrantQueue:
             self._ranked_at = now
             self._heap = sorted(map(self._create_entry, self._waiting))
         self._seed_forwarders(now)
+        self._serve_join(now)
         while self._heap and (roots := self._list_free_roots(now)):
             *_, number, member = heapq.heappop(self._heap)
             if self._waiting.get(member) != number or member in self._grants:
@@ -174,6 +177,23 @@ class GrantQueue:
             if self._forwarded_count <= 0:
                 self._forwarders.clear()
 
+    def _serve_join(self, now: float) -> None:
+        if not (roots := self._list_free_roots(now)):
+            return
+        artifacts = self._catalog.artifacts
+        candidates = (
+            member
+            for member in self._waiting
+            if member not in self._grants and member.index_digest in artifacts
+        )
+        if (member := self.joins.find_due_member(candidates, now)) is None:
+            return
+        if now < member.relay_failed_at + _RELAY_RETRY_S:
+            roots = [self._roots[0]]
+        del self._waiting[member]
+        root = max(roots, key=lambda root: root.bytes_per_s)
+        self._send_grant(member, artifacts[member.index_digest or b""], root, is_reserved=True)
+
     def _handle_timer(self) -> None:
         self._timer = None
         self._issue_grants()
@@ -181,14 +201,17 @@ class GrantQueue:
     def _list_free_roots(self, now: float) -> list[Root]:
         return [root for root in self._roots if root.idle_at < now + _MAX_BACKLOG_S]
 
-    def _send_grant(self, member: Member, artifact: Artifact, root: Root) -> None:
+    def _send_grant(
+        self, member: Member, artifact: Artifact, root: Root, *, is_reserved: bool = False
+    ) -> None:
         digest, size = artifact.file.index_digest, max(1, artifact.file.size)
         piece_bytes = size / count_pieces(artifact)
         if self._is_seed(member, artifact):
             self._seed_count -= 1
             priority, piece_count = Priority.FORWARDED, 1
         else:
-            priority = self._choose_priority(artifact)
+            # At a lower priority, a busy root would send a join less than its reserved rate.
+            priority = Priority.FORWARDED if is_reserved else self._choose_priority(artifact)
             share = _MAX_SHARE_WITH_PEERS if member.sources else 1.0
             grant_s = min(max(share * size / root.bytes_per_s, _MIN_GRANT_S), _MAX_GRANT_S)
             piece_count = max(1, round(min(grant_s * root.bytes_per_s, size) / piece_bytes))
@@ -200,6 +223,8 @@ class GrantQueue:
         member.granted_bytes[digest] = member.granted_bytes.get(digest, 0) + byte_count
         root.idle_at = max(root.idle_at, time.monotonic()) + byte_count / root.bytes_per_s
         root.outstanding_bytes += byte_count
+        if is_reserved:
+            self.joins.charge_bytes(member, byte_count, time.monotonic())
         member.send(grant)
 
     def _choose_priority(self, artifact: Artifact) -> Priority:

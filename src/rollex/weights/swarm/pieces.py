@@ -67,6 +67,7 @@ class Catalog:
         self.artifacts: dict[bytes, Artifact] = {}
         self.newest_delta: Artifact | None = None
         self.step_s = math.inf
+        self.median_delta_bytes = 0
         self._costs: dict[bytes, float] = {}
 
     def set_manifest(self, manifest: Manifest) -> None:
@@ -77,7 +78,8 @@ class Catalog:
         deltas = [artifact for artifact in artifacts if artifact.is_step_delta]
         self.newest_delta = deltas[-1] if deltas else None
         sizes = sorted(delta.file.size for delta in deltas) or [0]
-        horizon_bytes = 1 + HORIZON_VERSION_COUNT * sizes[len(sizes) // 2]
+        self.median_delta_bytes = sizes[len(sizes) // 2]
+        horizon_bytes = 1 + HORIZON_VERSION_COUNT * self.median_delta_bytes
         # By version, the bytes of the cheapest route from it to the newest one.
         later_bytes: dict[int | None, int] = {}
         self._costs = {}

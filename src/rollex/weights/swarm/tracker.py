@@ -108,7 +108,9 @@ class Tracker:
             case swarm.GrantRequest():
                 if artifact := self._catalog.artifacts.get(request.index_digest):
                     base_version = artifact.base_version
-                    member.held_version = -1 if base_version is None else base_version
+                    if not artifact.is_step_delta:
+                        self.grants.joins.add_join(member, request.index_digest)
+                    self._set_held_version(member, -1 if base_version is None else base_version)
                     if member.held_version < self._min_version:
                         self._values.rate_claim(member)
                     self._mesh.handle_request(member, artifact)
@@ -118,7 +120,7 @@ class Tracker:
             case swarm.FileReceived():
                 self.grants.cancel_request(member)
                 if artifact := self._catalog.artifacts.get(request.index_digest):
-                    member.held_version = artifact.version
+                    self._set_held_version(member, artifact.version)
                     self._credit_sources(member, artifact, request.byte_counts)
 
     async def close(self) -> None:
@@ -135,6 +137,11 @@ class Tracker:
             member.granted_bytes.clear()
         self._mesh.start_version()
         self.grants.start_version(manifest.step_duration_s)
+
+    def _set_held_version(self, member: Member, version: int) -> None:
+        member.held_version = version
+        if version >= max(0, self._version - 1):
+            self.grants.joins.remove_join(member)
 
     def _credit_sources(
         self, member: Member, artifact: Artifact, byte_counts: dict[int, int]
