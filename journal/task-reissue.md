@@ -59,7 +59,7 @@ and 100 keys in a row, even without a delivery, keep every honest demand from th
 
 So while admission is blocked, only a drawn demand gets the task before the 5 s have passed. Ahead of each turn, the gateway draws a waiting session from its last 1,024 deliveries, and asks for
 reopened tasks alone, which leaves the order for new tasks as it was. That doubles a waiting fleet's requests, to 40 a second for each gateway process. Its effect on the workloads was not measured.
-With the real waiting list on the state machine, the 400 keys then won none of 60, and the 36 keys won 65 of 250, with 0.23 of the deliveries.
+With the real waiting list on the state machine, the 400 keys then won none of 60, and the 36 keys won 65 of 250, with 0.23 of the deliveries. On real processes the 400 keys won none of 12.
 
 - A longer wait for keys without credit, not built: more keys outlast any wait, and one delivery each avoids it.
 - Charging a credit for a refused demand, not built: honest sessions would spend theirs in one rotation.
