@@ -34,6 +34,8 @@ constant = {__name__}:ConstantEnvironment
 parity = {__name__}:ParityEnvironment
 scaled = {__name__}:ScaledEnvironment
 large = {__name__}:LargeEnvironment
+[rollex.rewards]
+characters = {__name__}:count_characters
 """
 
 
@@ -53,6 +55,13 @@ def install_plugins(directory, monkeypatch):
     monkeypatch.syspath_prepend(directory)
     for path in (directory, Path(__file__).parents[2]):
         monkeypatch.setenv("PYTHONPATH", str(path), prepend=os.pathsep)
+
+
+def count_characters(completions, **_):
+    """It raises for a completion with "?" while the variable `FAULTY_REWARD` is set."""
+    if "?" in completions[0] and os.environ.get("FAULTY_REWARD"):
+        raise ValueError("planted")
+    return [len(completions[0])]
 
 
 def _inject_fault(stage, prompt):

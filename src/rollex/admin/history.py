@@ -7,7 +7,7 @@ from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import fetch_page, read_samples
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL
 from rollex.protocol.limits import MAX_LAG, SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.queries import GetStatus, ReadSamples
+from rollex.protocol.queries import GetStatus, ReadSamples, Status
 from rollex.protocol.samples import Sample, get_page_index
 
 
@@ -23,9 +23,7 @@ async def read_page(cell: CellClients, page_index: int) -> list[Sample]:
 async def find_pages(cell: CellClients, steps: range) -> range:
     """Return pages that include every sample that was leased or consumed during `steps`."""
     status = await cell.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
-    first_id = status.cell_index * SAMPLE_IDS_PER_CELL + 1
-    pages = range(get_page_index(first_id), get_page_index(status.last_sample_id) + 1)
-    totals = status.totals
+    pages, totals = _list_pages(status), status.totals
     max_lag = max(totals.max_observed_lag, totals.max_observed_context_lag)
     first_lease_step = steps.start - max_lag - totals.max_start_delay
 
@@ -38,6 +36,18 @@ async def find_pages(cell: CellClients, steps: range) -> range:
     start = await _find_first_page(cell, pages, may_be_in_range)
     stop = await _find_first_page(cell, pages, is_after_range)
     return range(max(pages.start, start - 1), min(stop + 1, pages.stop))
+
+
+async def find_version_pages(cell: CellClients, versions: range | None) -> range:
+    """Return pages that include every sample whose first version is in `versions`, or all pages."""
+    if versions is None:
+        return _list_pages(await cell.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S))
+    return await find_pages(cell, range(versions.start, versions.stop + MAX_LAG))
+
+
+def _list_pages(status: Status) -> range:
+    first_id = status.cell_index * SAMPLE_IDS_PER_CELL + 1
+    return range(get_page_index(first_id), get_page_index(status.last_sample_id) + 1)
 
 
 def _get_latest_lease_step(sample: Sample) -> int:

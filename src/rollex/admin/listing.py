@@ -27,7 +27,7 @@ from rollex.protocol.queries import (
     RunView,
     WorkerSummary,
 )
-from rollex.protocol.records import Account, Ban, format_fingerprint
+from rollex.protocol.records import Account, Ban, Run, format_fingerprint
 
 T = TypeVar("T")
 
@@ -129,6 +129,14 @@ async def get_run_view(ledger: LedgerClient) -> RunView:
     if view is None:
         raise RefusedError(Reason.NOT_FOUND, "there is no run yet; a learner creates it")
     return view
+
+
+def find_set_range(run: Run, set_name: str) -> range:
+    """Return the problem indexes of a set, which must exist."""
+    if set_name not in (set_ranges := run.map_set_ranges()):
+        detail = f"there is no set {set_name!r}; the run has {', '.join(set_ranges)}"
+        raise RefusedError(Reason.NOT_FOUND, detail)
+    return set_ranges[set_name]
 
 
 def _share_bans(workers: list[WorkerSummary]) -> list[WorkerSummary]:

@@ -20,7 +20,7 @@ from rollex.ledger.client.staging import pin_artifacts, pin_restart_point
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
-from rollex.protocol.manifests import Weights
+from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.queries import GetRun, ListRestartPoints, RestartPoints, RunView
 from rollex.protocol.records import RestartPoint
 from rollex.storage.disk import Disk
@@ -32,7 +32,7 @@ _logger = logging.getLogger(__name__)
 
 async def list_restart_points(clients: Clients) -> dict[int, RestartPoint]:
     """Return by version the kept checkpoints of the run, or of the last run if it has ended."""
-    _, restart_points = await _fetch_restart_points(clients)
+    _, restart_points = await fetch_restart_points(clients)
     return {point.checkpoint.version: point for point in restart_points.points}
 
 
@@ -44,7 +44,7 @@ async def end_run(
 ) -> list[int]:
     """Return the cells that did not answer. Each ends the run when it next reaches the root."""
     await check_cell_count(clients)
-    view, restart_points = await _fetch_restart_points(clients)
+    view, restart_points = await fetch_restart_points(clients)
     if restart_points.lost_version is not None and not can_discard_checkpoint:
         raise RollexError(
             f"checkpoint {restart_points.lost_version} cannot be kept, because a release before "
@@ -76,7 +76,7 @@ async def export_weights(
     _check_absent(path)
     # The pin belongs to the current run, whichever one this client has seen.
     clients.ledger.leave_run()
-    view, restart_points = await _fetch_restart_points(clients)
+    view, restart_points = await fetch_restart_points(clients)
     is_file = path.suffix == ".safetensors"
     versions = [point.checkpoint.version for point in restart_points.points]
     if version is None:
@@ -86,12 +86,7 @@ async def export_weights(
                 + _describe_other_runs(restart_points.unattributed_points)
             )
         version = view.manifest.version if view else versions[-1]
-    is_recent = view and any(each.version == version for each in view.manifest.artifacts)
-    if view is None or not is_recent or version in versions or run_id is not None:
-        manifest = _get_point(restart_points, version, run_id).manifest
-    else:
-        manifest = view.manifest
-    manifest = replace(manifest, artifacts=find_cheapest_route(manifest, version, (), {}))
+    manifest = find_version_route(view, restart_points, version, run_id)
     async with pin_artifacts(clients.ledger, manifest.artifacts, ADMIN_TIMEOUT_S):
         write_model = None if is_file else await _load_model_writer(clients, restart_points)
         weights = await fetch_weights(create_file_source(clients), manifest, version)
@@ -102,6 +97,19 @@ async def export_weights(
             partial_path.mkdir()
             write_model(partial_path, weights)
     return version
+
+
+def find_version_route(
+    view: RunView | None, restart_points: RestartPoints, version: int, run_id: bytes | None = None
+) -> Manifest:
+    """Return a manifest with only the artifacts that rebuild a recent or checkpointed version."""
+    versions = [point.checkpoint.version for point in restart_points.points]
+    is_recent = view and any(each.version == version for each in view.manifest.artifacts)
+    if view is None or not is_recent or version in versions or run_id is not None:
+        manifest = _get_point(restart_points, version, run_id).manifest
+    else:
+        manifest = view.manifest
+    return replace(manifest, artifacts=find_cheapest_route(manifest, version, (), {}))
 
 
 async def _load_model_writer(
@@ -133,7 +141,7 @@ def _write_unchanged_weights(
     copy_model_files(directory)
 
 
-async def _fetch_restart_points(clients: Clients) -> tuple[RunView | None, RestartPoints]:
+async def fetch_restart_points(clients: Clients) -> tuple[RunView | None, RestartPoints]:
     """Return the run, if there is one, and the points that belong to it."""
     view = await clients.ledger.query(GetRun(), timeout_s=ADMIN_TIMEOUT_S)
     restart_points = await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Self
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from rollex.admin.cells import check_cell_run, find_cell
 from rollex.admin.listing import get_run_view, list_machine_records
@@ -22,9 +22,11 @@ from rollex.policies.interface import Policy
 from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.pages import REDUCED_SEED
-from rollex.protocol.payloads import decode_payload
+from rollex.protocol.payloads import Generation, decode_payload
 from rollex.protocol.queries import ReadSamples, RunView, WorkerSummary
+from rollex.protocol.run import INITIAL_SET_NAME
 from rollex.protocol.samples import Sample
+from rollex.protocol.scores import SCORE_STATUSES, decode_components
 from rollex.protocol.segments import Segment
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import attach_policy_file
@@ -36,7 +38,7 @@ _logger = logging.getLogger(__name__)
 
 
 class SampleReport(Struct):
-    """The fields from `claimed_score` on are None if the payload is no longer retained."""
+    """`claimed_score` and the `SampleContent` are None if the payload is no longer retained."""
 
     run_id: str
     sample_id: int
@@ -74,6 +76,36 @@ class SampleReport(Struct):
     # The spans of `token_ids` that are a tool's output. Their log-probabilities are given as 0.
     observation_starts: list[int] | None = None
     observation_token_counts: list[int] | None = None
+    # None if 0.6.0 or earlier has scored the sample, or nobody has.
+    score_status: str | None = None
+    reward_components: dict[str, float] = {}
+    set_name: str = INITIAL_SET_NAME
+
+
+class SampleContent(Struct, kw_only=True):
+    """The fields of a `SampleReport` that come from its `Generation`."""
+
+    finish_reason: str | None = None
+    completion: str | None = None
+    token_ids: list[int] | None = None
+    log_probabilities: list[float] | None = None
+    # The spans of `token_ids` that are a tool's output. Their log-probabilities are given as 0.
+    observation_starts: list[int] | None = None
+    observation_token_counts: list[int] | None = None
+
+
+def describe_generation(generation: Generation, policy: Policy | None) -> SampleContent:
+    token_ids, log_probabilities, _ = generation.build_transcript()
+    _, sampled_indexes = generation.merge_observations()
+    observations, transcript = generation.observations, replace(generation, token_ids=token_ids)
+    return SampleContent(
+        finish_reason=generation.finish_reason.value,
+        completion=None if policy is None else policy.decode_tokens(transcript),
+        token_ids=token_ids.tolist(),
+        log_probabilities=log_probabilities.tolist(),
+        observation_starts=[sampled_indexes.item(position - 1) + 1 for position, _ in observations],
+        observation_token_counts=[len(each.token_ids) for each in observations],
+    )
 
 
 def create_file_source(clients: Clients) -> BlobSource:
@@ -136,7 +168,9 @@ class SampleReporter:
             worker = workers.get(worker_id) or await self._fetch_worker(worker_id)
             report = self._build_report(sample, worker)
             if payload is not None:
-                self._add_payload(report, payload)
+                decoded = decode_payload(payload)
+                content = asdict(describe_generation(decoded.generation, self._policy))
+                report = replace(report, claimed_score=decoded.score, **content)
             reports.append(report)
         return reports
 
@@ -174,18 +208,7 @@ class SampleReporter:
             temperature=sampling.temperature,
             top_p=sampling.top_p,
             prompt=self._stored.problems[sample.problem_index].prompt,
+            score_status=SCORE_STATUSES[sample.score_status_code],
+            reward_components=decode_components(sample.encoded_components),
+            set_name=self._stored.get_set_name(sample.problem_index),
         )
-
-    def _add_payload(self, report: SampleReport, data: bytes) -> None:
-        payload = decode_payload(data)
-        generation = payload.generation
-        report.claimed_score = payload.score
-        report.finish_reason = generation.finish_reason.value
-        token_ids, log_probabilities, _ = generation.build_transcript()
-        _, sampled_indexes = generation.merge_observations()
-        report.token_ids, report.log_probabilities = token_ids.tolist(), log_probabilities.tolist()
-        observations = generation.observations
-        report.observation_starts = [sampled_indexes.item(p - 1) + 1 for p, _ in observations]
-        report.observation_token_counts = [len(each.token_ids) for each in observations]
-        if self._policy is not None:
-            report.completion = self._policy.decode_tokens(replace(generation, token_ids=token_ids))

@@ -173,7 +173,7 @@ def _print_undecided_checks(records: "list[UndecidedChecks]", is_json: bool) -> 
         print_table(headers, ([*row.values()] for row in rows))
 
 
-def _parse_worker(text: str) -> int | bytes:
+def parse_worker(text: str) -> int | bytes:
     """Return a worker ID, or the start of a public key."""
     if re.fullmatch("[0-9]{1,18}", text):
         return int(text)
@@ -185,13 +185,13 @@ def _parse_worker(text: str) -> int | bytes:
 def _find_worker_id(config: "Config", text: str) -> int:
     from rollex.admin.listing import resolve_worker
 
-    worker = _parse_worker(text)
+    worker = parse_worker(text)
     return call_cluster(config, lambda each: resolve_worker(each, worker, is_ban_changed=False))
 
 
 def _choose_target(worker: str | None, account: str | None) -> int | bytes | str:
     if worker is not None and account is None:
-        return _parse_worker(worker)
+        return parse_worker(worker)
     if worker is None and account is not None:
         return account
     raise typer.BadParameter("pass either a worker ID, a fingerprint or --account")

@@ -24,6 +24,8 @@ class Score(Struct, frozen=True):
     is_reproducible: bool = True
     # False if correct machines often disagree, as with a judge model. One vote then decides.
     has_true_value: bool = True
+    # The unweighted terms of `value` by name, for reports. Verifiers do not vote on them.
+    components: dict[str, float] = {}
 
     @property
     def is_exact(self) -> bool:

@@ -17,7 +17,7 @@ from rollex.ledger.client.run_watcher import check_run_id
 from rollex.protocol.envelopes import check_same_run
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.queries import GetRun
-from rollex.protocol.records import Run
+from rollex.protocol.records import Run, find_set_name
 from rollex.protocol.run import Problem, decode_problems
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_file
@@ -39,6 +39,7 @@ class StoredProblems:
         self._source = source
         self._references = ReferenceCache(source)
         self._reference_files = _map_reference_files(run)
+        self._set_ranges = run.map_set_ranges()
         self._run_id = run.description.run_id
         self._lock = asyncio.Lock()
 
@@ -61,6 +62,7 @@ class StoredProblems:
     async def fetch_added_sets(self, run: Run) -> None:
         check_same_run(self._run_id, run.description.run_id)
         self._reference_files |= _map_reference_files(run)
+        self._set_ranges |= run.map_set_ranges()
         async with self._lock:
             for problem_set, indexes in zip(run.problem_sets, run.list_set_ranges(), strict=False):
                 if problem_set.added is not None and indexes.start == len(self.problems):
@@ -74,6 +76,9 @@ class StoredProblems:
                 check_same_run(self._run_id, b"")
             else:
                 await self.fetch_added_sets(view.run)
+
+    def get_set_name(self, problem_index: int) -> str:
+        return find_set_name(self._set_ranges, problem_index)
 
     async def fetch_problem(self, index: int) -> Problem:
         """Return a problem that `expand_problem` completes."""

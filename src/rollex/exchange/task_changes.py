@@ -16,9 +16,8 @@ from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.run import PluginSpec, ProblemSet
+from rollex.protocol.run import INITIAL_SET_NAME, PluginSpec, ProblemSet
 from rollex.protocol.task_changes import (
-    INITIAL_SET_NAME,
     CallResult,
     DefaultKey,
     TaskChange,

@@ -165,6 +165,8 @@ class Engine:
     def score_payload(self, job: Job, payload: bytes) -> Score | Failure:
         try:
             generation = decode_payload(payload).generation
+            if job.is_trusted:
+                return self._score_generation(job, generation)
             if generation.segments and not self._may_have_segments(job):
                 return Failure(_ONE_VERSION_DETAIL, is_impossible=True)
             if self._validating_policy is not None:
@@ -242,6 +244,9 @@ class Engine:
             raise ValueError(
                 f"the score is {score.value}; expected ±{MAX_ABSOLUTE_SCORE:g} at most"
             )
+        if score.components:
+            # A NumPy scalar cannot be sent to the parent process.
+            score = replace(score, components={k: float(v) for k, v in score.components.items()})
         return score if type(score.value) is float else replace(score, value=float(score.value))
 
     def _decode_continuation(

@@ -40,6 +40,8 @@ class Job(Struct, frozen=True):
     reservations: Segments = ()
     # Only for scoring: the claim has already banned its worker.
     is_evidence: bool = False
+    # Only for scoring: this machine generated the payload, so its tools are not replayed.
+    is_trusted: bool = False
 
 
 class Failure(Struct, frozen=True, tag=True):

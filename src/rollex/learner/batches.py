@@ -9,13 +9,15 @@ from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
+from rollex.environments.interface import ScoreStatus
 from rollex.protocol.batches import BatchContents, SampleRecord
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import MAX_RANK_COUNT
 from rollex.protocol.payloads import Generation
 from rollex.protocol.rewards import Baseline
-from rollex.protocol.run import Problem
+from rollex.protocol.run import INITIAL_SET_NAME, Problem
 from rollex.protocol.samples import GroupStatistics
+from rollex.protocol.scores import SCORE_STATUSES, decode_components
 from rollex.weights.parallel import Buffer
 
 # Keeps an advantage bounded when a group's rewards barely differ.
@@ -55,6 +57,18 @@ class TrainingSample(Struct, gc=False):
     payload: bytes
     advantage: float = 0.0
     baseline: Baseline | None = None
+    set_name: str = INITIAL_SET_NAME
+
+    @property
+    def score_status(self) -> ScoreStatus | None:
+        """None for a sample that 0.6.0 or earlier has scored."""
+        status = SCORE_STATUSES[self.record.score_status_code]
+        return None if status is None else ScoreStatus(status)
+
+    @property
+    def reward_components(self) -> dict[str, float]:
+        """The verifier's `Score.components`."""
+        return decode_components(self.record.encoded_components)
 
     @property
     def generation(self) -> Generation:

@@ -46,6 +46,7 @@ class SampleReader:
                 problems[record.problem_index],
                 decode_accepted_payload(payload).generation,
                 payload,
+                set_name=self._problems.get_set_name(record.problem_index),
             )
             for record, payload in zip(records, payloads, strict=True)
             if payload is not None

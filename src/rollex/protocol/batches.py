@@ -39,6 +39,9 @@ class SampleRecord(Struct, frozen=True, array_like=True, gc=False):
     was_withheld: bool = False
     # With `seed`, the arguments of `build_position_seeds`.
     noise_key: bytes = b""
+    # Read them as `TrainingSample.score_status` and `TrainingSample.reward_components`.
+    score_status_code: int = 0
+    encoded_components: bytes = b""
 
 
 class SampleCounts(Struct, frozen=True, array_like=True):

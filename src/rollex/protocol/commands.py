@@ -42,6 +42,7 @@ from rollex.protocol.rewards import SetRewards
 from rollex.protocol.roles import Role
 from rollex.protocol.run import ProblemSet, Weight
 from rollex.protocol.samples import Sample
+from rollex.protocol.scores import MAX_COMPONENT_BYTES
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.task_changes import CallResult, IdempotencyKey, TaskChange
 
@@ -235,6 +236,7 @@ class Verdict(Struct, array_like=True, gc=False):
     # Set on a rescore that took far longer than usual, or whose prefix audit did not pass.
     needs_audit: bool = False
     certainty: Certainty = Certainty.REPRODUCIBLE
+    encoded_components: Annotated[bytes, Meta(max_length=MAX_COMPONENT_BYTES)] = b""
 
 
 class ReportVerdicts(Command[None]):

@@ -51,7 +51,13 @@ def reduce_record(sample: Sample) -> Sample:
     if sample.state is SampleState.EXCLUDED:
         return sample
     return structs.replace(
-        sample, seed=REDUCED_SEED, leased_at_ms=0, payload_digest=b"", payload_size=0, noise_key=b""
+        sample,
+        seed=REDUCED_SEED,
+        leased_at_ms=0,
+        payload_digest=b"",
+        payload_size=0,
+        noise_key=b"",
+        encoded_components=b"",
     )
 
 

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from rollex.protocol.limits import Digest, Natural
 from rollex.protocol.manifests import Artifact, Manifest, StoredFile
 from rollex.protocol.run import (
+    INITIAL_SET_NAME,
     AddedProblems,
     PluginSpec,
     ProblemSet,
@@ -93,6 +94,11 @@ class Run(Struct, frozen=True):
             if (problem_index := problem_index - problem_set.problem_count) < 0:
                 return problem_set.needs_tools
         return bool(self.description.tools)
+
+    def map_set_ranges(self) -> dict[str, range]:
+        """Return the problem indexes by set name. A run without sets has `INITIAL_SET_NAME`."""
+        names = [each.name for each in self.problem_sets] or [INITIAL_SET_NAME]
+        return dict(zip(names, self.list_set_ranges(), strict=True))
 
     def list_held_out_ranges(self) -> dict[str, range]:
         pairs = zip(self.problem_sets, self.list_set_ranges(), strict=False)
@@ -298,6 +304,14 @@ class Totals(Struct):
     # Evaluated samples and the sums of their rewards, by held-out set.
     held_out_counts: dict[str, int] = {}
     held_out_reward_sums: dict[str, float] = {}
+
+
+def find_set_name(set_ranges: dict[str, range], problem_index: int) -> str:
+    """`set_ranges` is the result of `Run.map_set_ranges`."""
+    for name, indexes in set_ranges.items():
+        if problem_index in indexes:
+            return name
+    raise IndexError(f"problem_index {problem_index} is in none of the sets {[*set_ranges]}")
 
 
 def format_fingerprint(public_key: bytes) -> str:

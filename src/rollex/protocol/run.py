@@ -15,6 +15,8 @@ from rollex.protocol.manifests import StoredFile
 
 PROBLEMS_FORMAT = 1
 MIX_ENVIRONMENT_NAME = "mix"
+# The name that the problems of a run without sets get once a set is added.
+INITIAL_SET_NAME = "initial"
 
 MaxTokens = Annotated[int, Meta(ge=1, le=MAX_TOKENS_PER_SAMPLE)]
 Temperature = Annotated[float, Meta(gt=0, le=100)]

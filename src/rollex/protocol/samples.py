@@ -32,6 +32,10 @@ class SampleState(IntEnum):
         return self >= SampleState.CONSUMED
 
 
+# The payloads of samples that end in these states are retained for `rollex export`.
+EXPORTABLE_STATES = frozenset({SampleState.CONSUMED, SampleState.EVALUATED})
+
+
 class Lease(Struct, frozen=True, array_like=True, gc=False):
     """The problem and seed of one sample, and the version of its first `token_count` tokens."""
 
@@ -92,6 +96,9 @@ class Sample(Struct, array_like=True, gc=False):
     noise_key: bytes = b""
     # The versions to which its tokens are bound. Empty once it is acknowledged or has ended.
     reservations: Segments = ()
+    # Of the vote that set `reward`. See `rollex.protocol.scores`.
+    score_status_code: int = 0
+    encoded_components: bytes = b""
 
     @property
     def newest_version(self) -> int:

@@ -10,6 +10,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_NAME_LENGTH, Natural
 from rollex.protocol.records import Run
 from rollex.protocol.run import (
+    INITIAL_SET_NAME,
     MIX_ENVIRONMENT_NAME,
     MaxTokens,
     PluginSpec,
@@ -24,8 +25,6 @@ from rollex.protocol.settings import RunSettings
 
 # Weights are stored as integers, so that their sums are exact. This one stands for 1.
 UNIT_WEIGHT = 2**20
-# The name that the problems of a run without sets get once a set is added.
-INITIAL_SET_NAME = "initial"
 
 
 class TaskChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

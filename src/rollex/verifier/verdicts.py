@@ -13,6 +13,7 @@ from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
+from rollex.protocol.scores import encode_components
 from rollex.protocol.seeds import build_position_seeds
 from rollex.protocol.segments import Segment
 
@@ -142,6 +143,7 @@ def _create_score_verdict(sample: Sample, payload: bytes, score: Score | Failure
     if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
         return create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
     verdict = Verdict(sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value)
+    verdict.encoded_components = encode_components(score.components)
     if not score.has_true_value:
         verdict.certainty = Certainty.SUBJECTIVE
     elif not score.is_exact:

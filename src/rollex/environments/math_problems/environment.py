@@ -129,7 +129,12 @@ class MathEnvironment:
         if values and not terms:
             raise ValueError(f"every reward function returned None: {', '.join(values)}")
         is_reproducible = score.is_reproducible and _has_current_rules(problem)
-        return Score(math.fsum(terms), score.status, is_reproducible)
+        score = Score(math.fsum(terms), score.status, is_reproducible)
+        # The only component would equal the reward, and the ledger would store it per sample.
+        if self._weights == {CORRECTNESS: 1.0}:
+            return score
+        components = {name: value for name, value in values.items() if value is not None}
+        return msgspec.structs.replace(score, components=components)
 
     def _check_answer(self, problem: Problem, final_text: str) -> Score:
         if (answer := extract_answer(final_text)) is None:

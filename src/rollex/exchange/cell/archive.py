@@ -9,7 +9,7 @@ from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.queries import ListFinishedPages, ReadLocalSamples, ReadSamples
-from rollex.protocol.samples import Sample, SampleState, get_page_index
+from rollex.protocol.samples import EXPORTABLE_STATES, Sample, SampleState, get_page_index
 
 _CONSUMED = SampleState.CONSUMED
 
@@ -25,7 +25,7 @@ def register_sample(state: CellState, sample: Sample, page_index: int) -> None:
 def release_sample(state: CellState, sample: Sample) -> None:
     """Record that neither `sample` nor its payload is needed for training any more."""
     if sample.payload_digest:
-        is_exportable = sample.state is _CONSUMED
+        is_exportable = sample.state in EXPORTABLE_STATES
         state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
     _release_references(state, get_page_index(sample.sample_id), 1)
 

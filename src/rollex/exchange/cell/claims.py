@@ -91,6 +91,8 @@ def describe_samples(state: CellState, samples: list[Sample]) -> list[SampleReco
             sample.sampling or state.settings.sampling,
             sample.was_withheld,
             sample.noise_key,
+            sample.score_status_code,
+            sample.encoded_components,
         )
         for sample in samples
     ]

@@ -11,7 +11,7 @@ from rollex.protocol.errors import CorruptDataError, UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import decode_bundle, decode_page
 from rollex.protocol.queries import ListBundles, ListDeletedBlobs, ReadLocalSamples, ReadSamples
-from rollex.protocol.samples import Sample, SampleState, get_page_index
+from rollex.protocol.samples import EXPORTABLE_STATES, Sample, get_page_index
 from rollex.storage.blob_batch import MAX_BLOB_BYTES
 
 # Ticks expire samples some time after the publication that makes them stale.
@@ -107,7 +107,7 @@ async def read_retained_payloads(
     found = await read_retained_blobs(ledger, blobs, [s.payload_digest for s in samples])
     pairs = list(zip(samples, found, strict=True))
     # A single payload is deleted only after its bundle is listed.
-    absent = [s for s, data in pairs if data is None and s.state is SampleState.CONSUMED]
+    absent = [s for s, data in pairs if data is None and s.state in EXPORTABLE_STATES]
     bundled: dict[int, bytes] = {}
     for page_index in {get_page_index(sample.sample_id) for sample in absent}:
         for digest in await ledger.query(ListBundles(page_index)):

@@ -12,7 +12,7 @@ from rollex.protocol.commands import BundlePayloads, ReducePage
 from rollex.protocol.errors import RollexError
 from rollex.protocol.pages import encode_bundle, encode_page, reduce_record
 from rollex.protocol.queries import Compaction, GetCompaction
-from rollex.protocol.samples import Sample, SampleState
+from rollex.protocol.samples import EXPORTABLE_STATES, Sample
 
 BUNDLE_BYTES = 4 * 2**20
 
@@ -43,7 +43,7 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
 
     async def upload_bundles(uploader: Uploader) -> BundlePayloads:
         uploads = []
-        for group in _group_consumed_samples(samples):
+        for group in _group_exportable_samples(samples):
             found = await read_retained_blobs(ledger, blobs, [s.payload_digest for s in group])
             pairs = zip(group, found, strict=True)
             if payloads := {sample.sample_id: data for sample, data in pairs if data}:
@@ -53,11 +53,11 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
     await submit_with_uploads(ledger, blobs, upload_bundles)
 
 
-def _group_consumed_samples(samples: list[Sample]) -> Iterator[list[Sample]]:
+def _group_exportable_samples(samples: list[Sample]) -> Iterator[list[Sample]]:
     group: list[Sample] = []
     byte_count = 0
     for sample in samples:
-        if sample.state is SampleState.CONSUMED:
+        if sample.state in EXPORTABLE_STATES:
             group.append(sample)
             byte_count += sample.payload_size
         if byte_count >= BUNDLE_BYTES:

@@ -14,12 +14,13 @@ from rollex.exchange.cell.verification.audits import (
     start_probation,
 )
 from rollex.exchange.cell.verification.checks import get_check_sample, remove_check
-from rollex.exchange.cell.verification.state import Check
+from rollex.exchange.cell.verification.state import Check, Vote
 from rollex.exchange.cell.verification.trust import deduct_credit_at_stake
 from rollex.exchange.cell.verification.voters import record_disagreements
-from rollex.protocol.commands import Outcome
+from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.records import Ban, BanCause, UndecidedCause, UndecidedChecks
 from rollex.protocol.samples import Sample
+from rollex.protocol.scores import SCORE_STATUS_CODES
 
 # A check outlives its versions for this long, so that a host can return from an outage.
 CHECK_DEADLINE_MS = 3_600_000
@@ -34,15 +35,15 @@ def find_unsealed_sample(state: CellState, sample_id: int) -> Sample | None:
     return sample if is_open else None
 
 
-def pass_rescore(
-    state: CellState, sample_id: int, check: Check, reward: float, score_status: str
-) -> None:
+def pass_rescore(state: CellState, sample_id: int, check: Check, vote: Verdict | Vote) -> None:
     remove_check(state, False, sample_id)
     worker = state.workers[check.worker_id]
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
-        is_first_score, sample.reward = sample.reward is None, reward
+        is_first_score, sample.reward = sample.reward is None, vote.reward
+        sample.score_status_code = SCORE_STATUS_CODES.get(vote.detail, 0)
+        sample.encoded_components = vote.encoded_components
         if is_first_score:
-            increment_count(state.totals.score_status_counts, score_status)
+            increment_count(state.totals.score_status_counts, vote.detail)
             if worker.enrollment_source:
                 refund_working_key(state, worker)
             if hold_for_spare_capacity(state, worker, sample, check) and not check.is_suspected:

@@ -27,6 +27,7 @@ class Vote(Struct, frozen=True, array_like=True, gc=False):
     reward: float = 0.0
     certainty: Certainty = Certainty.REPRODUCIBLE
     detail: str = ""
+    encoded_components: bytes = b""
 
 
 class VerifierExit(Struct, frozen=True, array_like=True, gc=False):

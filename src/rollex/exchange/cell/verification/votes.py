@@ -84,7 +84,7 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
                 outcomes.pass_audit(state, sample_id, check)
                 continue
             if verdict.reward == check.claim or is_alone:
-                outcomes.pass_rescore(state, sample_id, check, verdict.reward, verdict.detail)
+                outcomes.pass_rescore(state, sample_id, check, verdict)
                 continue
         _add_vote(state, command, verdict, check)
     if command.is_exiting and verifier is not None:
@@ -135,7 +135,14 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
         increment_count(state.totals.score_status_counts, "error")
     if command.host not in list_voted_hosts(check.votes):
         reward = 0.0 if is_audit else verdict.reward
-        vote = Vote(command.host, verdict.outcome, reward, verdict.certainty, verdict.detail)
+        vote = Vote(
+            command.host,
+            verdict.outcome,
+            reward,
+            verdict.certainty,
+            verdict.detail,
+            verdict.encoded_components,
+        )
         check.votes += (vote,)
     _apply_votes(state, is_audit, sample_id, check, command.audit_limit)
 
@@ -162,7 +169,7 @@ def _apply_votes(
         elif is_audit:
             outcomes.pass_audit(state, sample_id, check)
         else:
-            outcomes.pass_rescore(state, sample_id, check, decision.reward, decision.detail)
+            outcomes.pass_rescore(state, sample_id, check, decision)
     else:
         _continue_check(state, is_audit, sample_id, check)
 

@@ -1,0 +1,1 @@
+"""Evaluates one version on one problem set, on this machine: journal/evaluation.md."""
