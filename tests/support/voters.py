@@ -56,8 +56,9 @@ class Scenario(Harness):
     def take_samples(self, name, count=2048):
         if not self.is_audit:
             return self.poll_checks(name, count).rescores
+        audits = self.poll_checks(name, 0, count).audits
         # An audit's copy precedes the rescore.
-        return [replace(s, reward=1.0) for s in self.poll_checks(name, 0, count).audits]
+        return [replace(s, reward=1.0, score_status_code=1) for s in audits]
 
     def cast_votes(self, name, samples, is_audit, outcome=Outcome.PASS, reward=1.0, **fields):
         evidences = samples if outcome is Outcome.FAIL else [None] * len(samples)

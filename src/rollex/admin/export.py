@@ -111,7 +111,7 @@ def _open_parquet(path: Path, row_type: type[Struct], /) -> Iterator[WriteRows]:
         if isinstance(field_type, inspect.UnionType):
             return get_column_type(field_type.types[0])
         if isinstance(field_type, inspect.DictType):
-            return pyarrow.map_(pyarrow.string(), pyarrow.float64())
+            return pyarrow.string()
         if isinstance(field_type, inspect.ListType):
             is_token_ids = isinstance(field_type.item_type, inspect.IntType)
             return pyarrow.list_(pyarrow.uint32() if is_token_ids else pyarrow.float32())
@@ -130,10 +130,17 @@ def _open_parquet(path: Path, row_type: type[Struct], /) -> Iterator[WriteRows]:
     with pyarrow.parquet.ParquetWriter(path, schema, compression="zstd") as writer:
 
         def write_rows(records: Sequence[Struct]) -> None:
-            if records:
-                writer.write_table(pyarrow.Table.from_pylist(_to_rows(records), schema))
+            if rows := list(map(_encode_dicts, _to_rows(records))):
+                writer.write_table(pyarrow.Table.from_pylist(rows, schema))
 
         yield write_rows
+
+
+def _encode_dicts(row: dict[str, Any]) -> dict[str, Any]:
+    """Use JSON text, since not every reader of Parquet supports its map type."""
+    return {
+        k: msgspec.json.encode(v).decode() if isinstance(v, dict) else v for k, v in row.items()
+    }
 
 
 def _to_rows(records: Sequence[Struct]) -> list[dict[str, Any]]:

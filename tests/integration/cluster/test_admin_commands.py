@@ -1,8 +1,6 @@
 import csv
 import json
 
-import pyarrow.parquet
-
 from rollex.protocol.queries import ListWorkers
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
@@ -12,6 +10,7 @@ from tests.support.cluster import (
     train_steps,
     wait_for_status,
 )
+from tests.support.exports import read_parquet_export
 from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 
@@ -72,7 +71,7 @@ async def test_an_export_is_exactly_what_was_trained_on(cluster, tmp_path):
     for name in ("all.jsonl", "all.parquet"):
         await run_rollex("export", tmp_path / name, *flags)
     rows = [json.loads(line) for line in (tmp_path / "all.jsonl").read_text().splitlines()]
-    assert pyarrow.parquet.read_table(tmp_path / "all.parquet").to_pylist() == rows
+    assert read_parquet_export(tmp_path / "all.parquet") == rows
     assert [row["sample_id"] for row in rows] == sorted(trained)
     for row in rows:
         sample = trained[row["sample_id"]]

@@ -87,9 +87,9 @@ async def test_start_that_changes_while_version_0_is_built_is_used(
 async def test_run_whose_checkpoint_has_no_weights_ends_only_on_request(tmp_path, monkeypatch):
     async with open_cluster(tmp_path / "run") as cluster:
         await train_steps(cluster.config_path, 0)
-        view, points = await runs._fetch_restart_points(cluster.clients)
+        view, points = await runs.fetch_restart_points(cluster.clients)
         result = view, replace(points, points=[], lost_version=0)
-        monkeypatch.setattr(runs, "_fetch_restart_points", AsyncMock(return_value=result))
+        monkeypatch.setattr(runs, "fetch_restart_points", AsyncMock(return_value=result))
         with pytest.raises(RollexError, match="--discard-checkpoint"):
             await runs.end_run(cluster.clients, None)
         assert await cluster.ledger.query(GetRun())

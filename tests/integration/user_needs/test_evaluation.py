@@ -32,6 +32,7 @@ from tests.support.cluster import (
     train_steps,
     wait_for_status,
 )
+from tests.support.exports import read_parquet_export
 from tests.support.int8_models import write_model, write_seeded_model
 from tests.support.plugins import install_plugins
 from tests.support.problems import write_rows
@@ -116,9 +117,8 @@ async def test_figures_and_exports_follow_from_the_samples(tmp_path, monkeypatch
     assert scores["pass_at_k"]["8"] == 2 / 3
     shown = (await run_rollex("eval", "show", results["directory"])).stdout
     assert ["pass@8", "66.67%"] in [line.split() for line in shown.splitlines()]
-    parquet = pytest.importorskip("pyarrow.parquet")
     await run_rollex("eval", "export", results["directory"], tmp_path / "rows.parquet")
-    assert parquet.read_table("rows.parquet").to_pylist(maps_as_pydicts="strict") == rows
+    assert read_parquet_export("rows.parquet") == rows
 
 
 async def test_killed_evaluation_resumes_after_its_version_is_deleted(tmp_path):
@@ -133,9 +133,9 @@ async def test_killed_evaluation_resumes_after_its_version_is_deleted(tmp_path):
         await client.publish_version(build_trainer_state(1))
         options = {"problem_count": 9}
         await client.add_problem_set("exam", name="scaled", options=options, weight=0)
-        arguments = ["exam", "--version=1", "--max-tokens=60", "--samples-per-problem=4"]
+        arguments = ["exam", "--version=1", "--max-tokens=40", "--samples-per-problem=4"]
         expected, expected_rows = await evaluate_set(cluster, *arguments)
-        assert max(row["token_count"] for row in expected_rows) == 60
+        assert max(row["token_count"] for row in expected_rows) == 40
         _, other_rows = await evaluate_set(cluster, *arguments, "--seed=1")
         assert len({row["seed"] for row in expected_rows + other_rows}) == 72
 
@@ -208,14 +208,14 @@ async def test_int8_episodes_equal_those_of_the_policy(tmp_path):
         weights = create_seeded_weights(policy.architecture, 0)
         await client.open_session(lambda: TrainerState(weights.buffer, b"0"))
         (tmp_path / "model").rename(tmp_path / "moved")
-        arguments = ["initial", "--max-tokens=60", "--samples-per-problem=2"]
+        arguments = ["initial", "--max-tokens=24", "--samples-per-problem=4"]
         results, rows = await evaluate_set(cluster, *arguments)
         problems = [client.problems[row["problem_index"]] for row in rows]
     inputs, requests = msgspec.convert(results["inputs"], Inputs), []
     for row, problem in zip(rows, problems, strict=True):
         seed, key = inputs.derive_seeds(SampleKey(row["problem_index"], row["sample_index"]))
         seeds = build_position_seeds(seed, key)
-        requests.append(build_request(problem, seed, SamplingParameters(60), seeds))
+        requests.append(build_request(problem, seed, SamplingParameters(24), seeds))
     expected = generate_episodes(policy, weights, problems, requests)
     assert [row["token_ids"] for row in rows] == [
         g.build_transcript()[0].tolist() for g in expected
