@@ -47,6 +47,21 @@ def test_output_is_reproducible_in_another_sandbox(source):
     assert "Error" not in outputs.pop()
 
 
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("ctime()", "Wed Jan  1 00:00:00 2025"),
+        ("asctime()", "Wed Jan  1 00:00:00 2025"),
+        ("strftime('%F %T')", "2025-01-01 00:00:00"),
+        ("gmtime()[0], localtime()[0], gmtime(0)[0], localtime(0)[0]", "(2025, 2025, 1970, 1970)"),
+        ("clock_gettime(CLOCK_REALTIME)", "1735689600.0"),
+        ("pickle.loads(pickle.dumps(datetime.datetime(2001, 2, 3))).strftime('%F')", "2001-02-03"),
+    ],
+)
+def test_calendar_functions_read_the_fixed_clock(expression, expected):
+    assert run_code(f"import datetime, pickle; from time import *; {expression}") == expected
+
+
 def test_explicit_seed_is_kept():
     assert run_code("import random; random.seed(7); random.random()") == "0.32383276483316237"
 

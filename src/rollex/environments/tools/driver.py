@@ -36,8 +36,21 @@ def fix_clocks() -> None:
     for name in ("time", "monotonic", "perf_counter", "process_time", "thread_time"):
         vars(time)[name] = lambda: next(readings_ms) / 1000
         vars(time)[f"{name}_ns"] = lambda: next(readings_ms) * 10**6
+    # Without a time as an argument, the originals read the system clock.
+    gmtime, localtime, asctime, strftime = time.gmtime, time.localtime, time.asctime, time.strftime
+    vars(time).update(
+        clock_gettime=lambda _: time.time(),
+        clock_gettime_ns=lambda _: time.time_ns(),
+        gmtime=lambda seconds=None: gmtime(time.time() if seconds is None else seconds),
+        localtime=lambda seconds=None: localtime(time.time() if seconds is None else seconds),
+        ctime=lambda seconds=None: asctime(time.localtime(seconds)),
+        asctime=lambda value=None: asctime(value or time.localtime()),
+        strftime=lambda pattern, value=None: strftime(pattern, value or time.localtime()),
+    )
     # `repr` of an instance has this name.
     _FixedDateTime.__name__ = "datetime.datetime"
+    # `pickle` finds the class by these.
+    _FixedDateTime.__module__, _FixedDateTime.__qualname__ = "datetime", "datetime"
     vars(datetime)["datetime"] = _FixedDateTime
 
 
