@@ -7,7 +7,12 @@ from rollex.exchange.cell.disk_space import (
 )
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.task_limit import adapt_task_limit, is_step_overdue, is_task_limit_reached
+from rollex.exchange.cell.task_limit import (
+    adapt_task_limit,
+    count_active_tasks,
+    is_step_overdue,
+    is_task_limit_reached,
+)
 from rollex.protocol.messages import WaitReason
 
 # Verified samples may wait for the rest of their groups within this share.
@@ -63,7 +68,7 @@ def _is_step_short_of_tasks(state: CellState) -> bool:
         return False
     unusable_count = state.state_counts[CLAIMED] if deficit.has_filled_rank else 0
     unusable_count += state.verification.delayed_task_count
-    return state.unfinished_task_count - unusable_count < deficit.sample_count
+    return count_active_tasks(state) - unusable_count < deficit.sample_count
 
 
 def _is_claim_short_of_tasks(state: CellState) -> bool:
@@ -72,7 +77,7 @@ def _is_claim_short_of_tasks(state: CellState) -> bool:
     One whose steps end on a timer reports waiting too, so the step must be overdue, unless one
     grown checkpoint still fits: it releases the step's samples before the second is uploaded.
     """
-    step, settings, task_count = state.step, state.settings, state.unfinished_task_count
+    step, settings, task_count = state.step, state.settings, count_active_tasks(state)
     unclaimed_count = task_count - state.state_counts[CLAIMED]
     return (
         step.awaited_count > 0

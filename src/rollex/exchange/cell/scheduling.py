@@ -95,6 +95,18 @@ def is_leasable_version(state: CellState, version: int) -> bool:
     )
 
 
+def update_unassignable_tasks(state: CellState) -> None:
+    """A session with tools takes these groups before it opens others, which bounds their number."""
+    run, state.unassignable_task_count = state.run, 0
+    if run and any(each.needs_tools for each in run.problem_sets) and has_sets_without_tools(state):
+        groups = (state.groups[key] for key in state.open_group_ids | state.reopened_group_ids)
+        state.unassignable_task_count = sum(
+            group.unfinished_count
+            for group in groups
+            if _has_waited_for_match(state, group) and run.needs_tools(group.problem_index)
+        )
+
+
 def _list_unseen_leases(state: CellState, session: Session, last_seen_id: int) -> list[Sample]:
     """Return the leases whose grant was lost. They are sent again, and count toward the demand."""
     samples = [state.samples[key] for key in session.leases if key > last_seen_id]

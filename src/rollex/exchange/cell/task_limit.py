@@ -39,12 +39,17 @@ def compute_task_limit(state: CellState) -> float:
     return state.task_limit or _compute_initial_limit(state)
 
 
+def count_active_tasks(state: CellState) -> int:
+    """Groups that wait for a session with tools do not count, so other sets can replace them."""
+    return max(0, state.unfinished_task_count - state.unassignable_task_count)
+
+
 def is_task_limit_reached(state: CellState) -> bool:
     """The limit adapts only when a step ends, so a step that lacks samples does not wait for that.
 
     Once it is late, it gets further tasks at the rate at which the learner would have taken them.
     """
-    task_count = state.unfinished_task_count - state.verification.delayed_task_count
+    task_count = count_active_tasks(state) - state.verification.delayed_task_count
     if task_count < (limit := compute_task_limit(state)):
         return False
     # What one rank has sealed or claimed is of no use to another.
@@ -56,7 +61,7 @@ def is_task_limit_reached(state: CellState) -> bool:
 def is_held_by_long_audit(state: CellState, worker_id: int) -> bool:
     """Tasks beyond the limit replace the groups that a long audit holds. It would hold them too."""
     is_held = worker_id in state.verification.delayed_worker_ids
-    return is_held and state.unfinished_task_count >= compute_task_limit(state)
+    return is_held and count_active_tasks(state) >= compute_task_limit(state)
 
 
 def count_backlog(state: CellState) -> int:
@@ -71,6 +76,9 @@ def record_backlog(state: CellState) -> None:
 
 def record_speed(state: CellState, session: Session) -> None:
     """Call for each delivery. Outliers are clipped, so that a forger cannot set the mean."""
+    if session.lacks_tools:
+        # It cannot replace a slower session, so it must put none on standby.
+        return
     mean = state.mean_tokens_per_ms or session.tokens_per_ms
     deviation = session.tokens_per_ms - mean
     state.mean_tokens_per_ms = mean + _SPEED_WEIGHT * (deviation if deviation < mean else mean)
@@ -119,10 +127,10 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
     correction = gain * (backlog_share * consumed_count - spare_count)
     if correction < 0:
         # An earlier reduction must take effect first.
-        if state.unfinished_task_count < limit + settings.group_size:
+        if count_active_tasks(state) < limit + settings.group_size:
             limit += correction
         # A learner that batches by itself may take far less than `max_batch_samples`.
-        running_count = state.unfinished_task_count - count_backlog(state)
+        running_count = count_active_tasks(state) - count_backlog(state)
         queue_limit = _compute_initial_limit(state) * consumed_count / capacity
         limit = min(limit, queue_limit + running_count / (1 - _SLOW_SESSION_MARGIN))
     # The run's first step lacks samples at any limit, because its groups have only just started.
@@ -133,7 +141,7 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
         limit += max(0, min(increase, _compute_initial_limit(state) - limit))
         limit += max(0, consumed_count / fill - consumed_count)
     if state.version > 0 and step.is_limited:
-        used_limit = min(limit, state.unfinished_task_count + consumed_count)
+        used_limit = min(limit, count_active_tasks(state) + consumed_count)
         limit = max(limit, _add_missed_tasks(state, used_limit))
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
@@ -159,7 +167,7 @@ def _add_missed_tasks(state: CellState, limit: float) -> float:
 
 def _adapt_standby_speed(state: CellState, limit: float) -> None:
     """Raise the standby speed while faster sessions fill `limit`, and lower it otherwise."""
-    ratio, unused_share = state.standby_speed_ratio, 1 - state.unfinished_task_count / limit
+    ratio, unused_share = state.standby_speed_ratio, 1 - count_active_tasks(state) / limit
     if unused_share > 0:
         error = _TARGET_UNUSED_SHARE - unused_share
         ratio += error if error > 0 else _STANDBY_RELEASE_GAIN * error

@@ -7,6 +7,7 @@ from rollex.exchange.cell import (
     enrollment_pacing,
     leases,
     reclamation,
+    scheduling,
     sessions,
     shares,
 )
@@ -32,6 +33,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
     timeouts.expire_assignments(state)
     delays.update_delays(state)
+    scheduling.update_unassignable_tasks(state)
     has_more_work |= batches.consume_committed_samples(state, limit)
     has_more_work |= batches.release_covered_batches(state, limit)
     has_more_work |= admission.enforce_retention(state, 2 * limit)
