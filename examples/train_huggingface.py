@@ -20,6 +20,7 @@ from rollex import (
     create_checkpoint_path,
     create_screen,
     delete_checkpoints,
+    exit_on_error,
     finish_checkpoint,
     verify_checkpoint,
 )
@@ -200,4 +201,5 @@ def parse_arguments(description, learning_rate=1e-6):
 
 
 if __name__ == "__main__":
-    asyncio.run(train_model(parse_arguments(__doc__)))
+    with exit_on_error():
+        asyncio.run(train_model(parse_arguments(__doc__)))

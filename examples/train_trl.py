@@ -8,7 +8,7 @@ import torch
 from peft import LoraConfig
 from train_huggingface import Evaluator, parse_arguments
 
-from rollex import TrainerState, connect_learner_sync
+from rollex import TrainerState, connect_learner_sync, exit_on_error
 from rollex.integrations.trl import RollexGRPOTrainer, create_grpo_config
 
 
@@ -42,4 +42,5 @@ def train_model(arguments):
 
 
 if __name__ == "__main__":
-    train_model(parse_arguments(__doc__, learning_rate=2e-4))
+    with exit_on_error():
+        train_model(parse_arguments(__doc__, learning_rate=2e-4))

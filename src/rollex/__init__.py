@@ -8,6 +8,7 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 _NAMES_BY_MODULE = {
+    "rollex.cluster.exit_codes": ["exit_on_error"],
     "rollex.cluster.trainer": ["connect_learner", "connect_learner_sync"],
     "rollex.environments.interface": ["Environment", "Score", "ScoreStatus"],
     "rollex.environments.tools": ["Tool"],
@@ -51,6 +52,7 @@ _NAMES_BY_MODULE = {
 _MODULES_BY_NAME = {name: module for module, names in _NAMES_BY_MODULE.items() for name in names}
 
 if TYPE_CHECKING:
+    from rollex.cluster.exit_codes import exit_on_error as exit_on_error
     from rollex.cluster.trainer import connect_learner as connect_learner
     from rollex.cluster.trainer import connect_learner_sync as connect_learner_sync
     from rollex.environments.interface import Environment as Environment

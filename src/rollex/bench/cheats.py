@@ -3,7 +3,6 @@
 Run one with `python -m rollex.bench.cheats KIND --invite CODE --data-dir DIRECTORY`.
 """
 
-import sys
 from collections.abc import Callable, Sequence
 from enum import StrEnum
 from pathlib import Path
@@ -13,7 +12,7 @@ import numpy as np
 import typer
 from msgspec.structs import replace
 
-from rollex.cluster.exit_codes import get_exit_code
+from rollex.cluster.exit_codes import exit_on_error
 from rollex.environments import load_environment
 from rollex.environments.generated import GeneratedEnvironment
 from rollex.execution.interface import Failure, GenerationRunner, Job, Output
@@ -146,12 +145,9 @@ def run_cheat(
         forge = create_forger(kind, run)
         return CheatingRunner(await start_runner(settings, run), forge)
 
-    try:
+    with exit_on_error():
         flags = {"name": name or kind.value, "cores": cores, "dedicated": True}
         run_volunteer(data_directory, invite, flags, start_cheating_runner)
-    except RollexError as error:
-        print(f"error: {error}", file=sys.stderr)
-        raise typer.Exit(get_exit_code(error)) from error
 
 
 if __name__ == "__main__":

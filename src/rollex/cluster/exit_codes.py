@@ -1,5 +1,8 @@
 """The exit codes of `rollex`, which tell a supervisor whether a restart can help."""
 
+import contextlib
+import sys
+from collections.abc import Iterator
 from enum import IntEnum
 
 from rollex.plugins import PluginError, PluginProcessError
@@ -30,3 +33,13 @@ def get_exit_code(error: RollexError) -> ExitCode:
     if isinstance(error, RefusedError):
         return _EXIT_CODES_BY_REASON.get(error.reason, ExitCode.FAILURE)
     return ExitCode.FAILURE
+
+
+@contextlib.contextmanager
+def exit_on_error() -> Iterator[None]:
+    """Print a `RollexError` and exit with its code, so that a fenced trainer is not restarted."""
+    try:
+        yield
+    except RollexError as error:
+        print(f"error: {error}", file=sys.stderr)
+        raise SystemExit(get_exit_code(error)) from error

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 import tokenizers
 
+from rollex import connect_learner
 from rollex.policies.int8.cpu import list_instruction_sets
 from tests.integration.cluster.test_up import find_child, start_up
 from tests.support.cluster import is_running, run_rollex, run_rollex_json
@@ -70,6 +71,30 @@ async def test_example_learns_bans_stale_weights_and_resumes(tmp_path, monkeypat
     assert (result["version"], result["banned_worker_count"]) == (last_version, 1)
     assert (result["initial_accuracy"], result["final_accuracy"]) == (0, 1)
     assert result["consumed_count"] == 32 * result["version"]
+
+
+async def test_fenced_example_is_not_restarted(tmp_path, monkeypatch):
+    model_directory, directory = write_answering_model(tmp_path / "model"), tmp_path / "run"
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "demo-llm").mkdir()
+    write_rows(tmp_path / "demo-llm" / "train.jsonl", [{"question": "a", "answer": 3}])
+    trainer = shlex.join([str(EXAMPLE_DIRECTORY / "train_huggingface.py"), "--until-version=99"])
+    flags = [f"--config={EXAMPLE_DIRECTORY / 'word_problems.toml'}", f"--model={model_directory}"]
+    async with (
+        start_up(directory, *flags, "--workers=0", f"--trainer={trainer}") as process,
+        connect_learner(directory) as client,
+    ):
+        log_path = directory / "logs" / "trainer.log"
+
+        async def fence_trainer():
+            """The trainer opens its session only after it has created the run."""
+            await client.open_session(None)
+            return "fenced" in log_path.read_text()
+
+        await poll_until(fence_trainer)
+        await wait_for_text(tmp_path / "up.log", "stays stopped")
+        await client.open_session(None)
+        assert process.poll() is None
 
 
 @pytest.mark.parametrize("command", ["", "'unclosed", "absent.py --flag", "absent-program"])

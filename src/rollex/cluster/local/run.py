@@ -19,7 +19,7 @@ from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.local.progress import ProgressDisplay
 from rollex.cluster.monitoring import load_admin_token
 from rollex.learner.builtin.options import LearnerOptions
-from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
+from rollex.protocol.errors import ConfigError, UnavailableError
 from rollex.protocol.merging import merge_statuses
 from rollex.protocol.queries import GetStatus, ListBans, Status
 from rollex.protocol.records import Ban
@@ -124,14 +124,14 @@ class LocalRun:
         while True:
             cluster.check_processes()
             # The supervisor does not restart a process with this code.
-            if trainer is not None and trainer.exit_code == ExitCode.REFUSED:
-                raise RollexError(f"the trainer exited with code 3; see {trainer.log_path}")
-            if learner is not None and learner.exit_code == ExitCode.REFUSED:
+            process = learner or trainer
+            if process is not None and process.exit_code == ExitCode.REFUSED:
                 _logger.warning(
-                    "the run has ended or another learner has taken over; "
-                    "the built-in one stays stopped until `rollex up` is restarted"
+                    "the run has ended or another learner has taken over (see %s); "
+                    "this one stays stopped until `rollex up` is restarted",
+                    process.log_path,
                 )
-                learner = None
+                learner = trainer = None
             # Read before the poll, so that the final status includes the learner's last version.
             has_learner_finished = any(
                 each is not None and each.exit_code == ExitCode.SUCCESS
