@@ -31,3 +31,13 @@ The operator decodes every token. By calculation from [the engine's figures](../
 - **Defaults are those of the run's creation,** so that a later `rollex run change` neither alters a figure nor prevents resuming.
 - **A sample's record has a status code and the components' encoded bytes,** which the ledger copies from the deciding vote and never parses. Recomputing them in a report would need the payload and the scorer,
   and could contradict the stored reward. Without components the two fields take 16 bytes of memory and 3 bytes in a snapshot for each unarchived sample, by calculation.
+
+## Measurements
+
+Each is one run on a heavily loaded machine.
+
+| What | Result |
+|---|---|
+| `python -m benchmarks.state_machine replay --replay-count 3` of `saturate`, before and after the new fields, side by side, without components | 147.6 and 145.8 µs per sample in all; 11.3 and 12.0 in `ReportVerdicts`. Preemption inflates both, so this excludes only a large cost. The log grew by 0.5% |
+| SmolLM2-135M-Instruct with `int8`: 40 word problems, 4 samples each of up to 28 tokens, on 4 cores | 10.6 s for the whole command. avg@4 13.75%, pass@4 37.5%, 24% truncated |
+| The same, ended by SIGTERM on 2 cores and resumed on 3 | The two exports are equal byte for byte |
