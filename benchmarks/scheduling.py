@@ -303,7 +303,7 @@ class Simulation(Harness):
             sealed_count = self.count_sealed_samples()
             count = max_count * part // part_count - sealed_count
             final_count = max_count / 4 + self.get_supply().expiring_count
-            if count > max_count / 4:
+            if sealed_count <= max_count * part / part_count / 3:
                 final_count = min(final_count, max(max_count / 16, 1.25 * last_final_count))
             is_final = max_count * (1 - part / part_count) <= final_count
             self.take_samples(count, scope if is_final else ClaimScope.COMPLETE)

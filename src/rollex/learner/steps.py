@@ -23,6 +23,8 @@ _FINAL_SHARE_OF_STEP = 1 / 4
 # A trainer with time to spare takes them later: when the rest of the step has room for this many
 # times the last step's (journal/groups-finish-together.md).
 _FINAL_COUNT_MARGIN = 1.25
+# Such a step ends only with a short claim, which a trainer above this utilization rarely gets.
+_MAX_DEFERRING_UTILIZATION = 1 / 3
 # In a step of fixed length. Small batches end the step on time, and frequent ones are fresh.
 _MAX_BATCH_SHARE_OF_STEP = 1 / 16
 _CLAIM_INTERVAL_SHARE_OF_STEP = 1 / 64
@@ -173,7 +175,9 @@ class StepPlanner:
             return False
         # `expiring_count` includes unfinished samples, so it is only an upper bound.
         final_count = max(self._batch_size, _FINAL_COUNT_MARGIN * self._buffer.last_final_count)
-        if self._duration_s and self._is_supply_limited and expected_count > final_count:
+        max_sealed_count = _MAX_DEFERRING_UTILIZATION * (self._max_count - expected_count)
+        has_spare_time = self._is_supply_limited and self._sealed_count <= max_sealed_count
+        if self._duration_s and has_spare_time and expected_count > final_count:
             self._has_deferred_expiring_groups = True
             return False
         return True

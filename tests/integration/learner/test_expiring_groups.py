@@ -1,6 +1,7 @@
 """When a step takes the incomplete groups that would go stale in the next."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -42,3 +43,16 @@ async def test_timed_step_that_defers_them_takes_all_before_it_ends():
     await harness.publish_version()
     harness.deliver_samples(harness.lease_tasks(4))
     assert len(await harness.collect_samples(duration_s=0.5)) == 52
+
+
+async def test_timed_step_of_a_busy_trainer_ends_on_time_although_every_claim_is_full(monkeypatch):
+    harness = await create_learner_harness(group_size=4, min_batch_samples=4, max_batch_samples=128)
+    await harness.publish_version()
+    harness.deliver_samples(harness.lease_tasks(8))
+    get_time, batch_count = time.monotonic, 0
+    monkeypatch.setattr(time, "monotonic", lambda: get_time() + 400 * batch_count)
+    async for batch in harness.learner.stream_batches(duration_s=4000):
+        assert len(batch.samples) == 8
+        batch_count += 1
+        harness.deliver_samples(harness.lease_tasks(8))
+    assert batch_count == 10
