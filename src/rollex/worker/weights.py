@@ -163,23 +163,30 @@ class WeightFollower:
                 return
             if weights is not None and weights.version == manifest.version:
                 await self.store.save_base(manifest)
+                if self._saved is not None and self.network.is_sharing:
+                    await self._saved.wait_for_writes()
                 await self._serve_base(manifest)
                 return
+            # When bandwidth is short, a worker may never hold the newest version.
+            await self._serve_base(manifest)
             await self.store.advance_toward(manifest, manifest.version)
 
     async def _serve_base(self, manifest: Manifest) -> None:
         if (saved := self._saved) is None or not self.network.is_sharing:
             return
-        await saved.wait_for_writes()
         snapshots = reversed(list_snapshots(manifest.artifacts))
         base = next((each for each in snapshots if saved.has_base(each.weights_hash)), None)
         if self._served_base is not None and self._served_base[0] == base:
             return
         self._served_base = None
-        if base is not None:
+        if base is None:
+            return
+        try:
             digest = base.file.index_digest
             index = await self._source.get_gateway_source().fetch_index(digest)
             self._served_base = base, saved.open_base(digest, index)
+        except (RollexError, OSError) as error:
+            logger.info("not serving the base of version %d: %s", base.version, error)
 
     def _get_served_file(self, index_digest: bytes) -> Download | None:
         if self._served_base is not None and self._served_base[1].index_digest == index_digest:

@@ -10,6 +10,7 @@ from aiohttp import web
 from rollex.gateway.weights import WeightServiceOptions
 from rollex.protocol.errors import UnavailableError
 from rollex.weights.cache.storage import DiskStorage
+from rollex.weights.cache.store import WeightStore
 from rollex.weights.swarm import links, prober, tracker
 from rollex.weights.swarm.member import Reach
 from rollex.weights.swarm.mesh import MAX_IDLE_COUNT
@@ -220,6 +221,26 @@ async def test_cold_join_gets_a_snapshot_that_peers_built_from_deltas(swarm, tmp
     await swarm.wait_for_newest()
     assert sum(peer.sent_bytes for peer in peers) > snapshot.file.size / 2
     assert swarm.workers[0].follower.store.pin_version(0) is None
+
+
+@with_scarce_egress
+async def test_peer_that_lacks_the_newest_version_serves_its_base(swarm, tmp_path):
+    chain, storage = swarm.chain, DiskStorage(tmp_path)
+    await WeightStore(chain.source, storage).advance_toward(chain.manifest, 0)
+    await swarm.publish_version()
+    snapshot, newest_delta = chain.artifacts[0], chain.artifacts[-1]
+
+    class WithholdingTransport(HttpTransport):
+        def stream_body(self, url, token, priority):
+            if newest_delta.file.index_digest.hex() in url:
+                raise UnavailableError("the newest delta is withheld")
+            return super().stream_body(url, token, priority)
+
+    peer = Peer()
+    swarm.add_worker(peer, transport=WithholdingTransport(), storage=DiskStorage(tmp_path))
+    cold_worker = swarm.add_worker(Peer(0))
+    await wait_until(lambda: cold_worker.installed)
+    assert peer.sent_bytes > snapshot.file.size / 2
 
 
 @with_scarce_egress
