@@ -2,13 +2,14 @@
 
 import asyncio
 import copy
+import threading
 
 import pytest
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.protocol.commands import AddMergedDelta, AddSnapshot
 from rollex.protocol.errors import CorruptDataError
-from rollex.protocol.manifests import estimate_step_delta_bytes
+from rollex.protocol.manifests import Weights, estimate_step_delta_bytes, list_snapshots
 from rollex.protocol.settings import RetentionSettings
 from tests.support.bases import MODEL_BYTES, Machine, SparseRun
 
@@ -196,3 +197,43 @@ async def test_damage_in_a_stale_version_is_found_before_any_usable_one(run, tmp
         await machine.catch_up()
     assert machine.store.get_newest(12) is None
     assert await machine.catch_up()
+
+
+async def test_restart_abandons_a_replaced_snapshot_that_it_had_hardly_begun(run, tmp_path):
+    machine = Machine(run, tmp_path)
+    machine.byte_credit = MODEL_BYTES // 30
+    assert not await machine.catch_up()
+    while len(run.list_bases()) < 2:
+        await run.publish_versions(1)
+    machine.restart()
+    machine.byte_credit = float("inf")
+    assert await machine.catch_up()
+    assert machine.downloaded == [(None, run.list_bases()[-1])]
+
+
+@pytest.mark.parametrize("copy_count", [1.02, 2.2])
+async def test_download_stays_within_the_cap_while_a_base_is_written(run, tmp_path, copy_count):
+    """The writer's thread starts only when the cache waits for it, or after the download."""
+    max_bytes, is_released = int(copy_count * MODEL_BYTES), threading.Event()
+    machine = Machine(run, tmp_path, max_bytes=max_bytes)
+    assert await machine.catch_up()
+    while len(run.list_bases()) < 2:
+        await run.publish_versions(1)
+    log, base = machine.storage.log, list_snapshots(run.manifest.artifacts)[-1]
+    wait_for_writes, cache = log.wait_for_writes, machine.store._downloads
+
+    async def release_and_wait():
+        is_released.set()
+        await wait_for_writes()
+
+    cache.evict_downloads(0, ())
+    log._executor.submit(is_released.wait)
+    weights = Weights(base.version, base.weights_hash, run.history[base.version])
+    log.replace_base(base, weights, [], cache.count_free_bytes())
+    log.wait_for_writes = release_and_wait
+    await cache.open_download(base.file.index_digest)
+    was_awaited = is_released.is_set()
+    await release_and_wait()
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) <= max_bytes
+    # Otherwise the old base, the new one and the download would have been on the disk together.
+    assert was_awaited

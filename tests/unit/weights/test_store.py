@@ -2,6 +2,7 @@ import asyncio
 import errno
 import os
 import shutil
+import threading
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -351,3 +352,20 @@ async def test_file_whose_space_is_freed_late_is_the_only_one_deleted(
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=size - 1))
     await read_version(store, chain, 3)
     assert list_versions(tmp_path) == [0]
+
+
+async def test_base_is_written_again_if_its_directory_was_deleted_before_the_write(
+    chain: VersionChain, tmp_path: Path
+) -> None:
+    storage, is_deleted = DiskStorage(tmp_path / "cache"), threading.Event()
+    store = WeightStore(chain.source, storage)
+    store.add_version(chain.versions[3])
+    storage.log._executor.submit(is_deleted.wait)
+    await read_version(store, chain, 4)
+    shutil.rmtree(tmp_path / "cache")
+    is_deleted.set()
+    await storage.log.wait_for_writes()
+    await read_version(store, chain, 5)
+    await storage.log.wait_for_writes()
+    restarted = await open_store(chain, DiskStorage(tmp_path / "cache"))
+    assert restarted.get_newest(5).buffer[:] == chain.versions[5].buffer

@@ -28,7 +28,7 @@ class DownloadCache:
         return self._downloads.get(index_digest)
 
     def count_downloaded_bytes(self) -> dict[bytes, int]:
-        # A download that an earlier process left is opened, and so measured, before it is judged.
+        """A download that an earlier process left counts as complete until it is opened."""
         byte_counts = dict(self._sizes)
         for index_digest, download in self._downloads.items():
             byte_counts[index_digest] = int(download.present_share * download.index.size)
@@ -38,17 +38,25 @@ class DownloadCache:
         log_bytes = self._storage.log.count_bytes() if self._storage.log else 0
         return self._max_bytes - log_bytes - sum(self._sizes.values())
 
-    async def download_file(self, index_digest: bytes) -> Download:
+    def is_unmeasured(self, index_digest: bytes) -> bool:
+        """Return whether an earlier process left the download, and it has not been opened."""
+        return index_digest in self._sizes and index_digest not in self._downloads
+
+    async def open_download(self, index_digest: bytes) -> Download:
         download = self._downloads.get(index_digest)
         if download is None:
             index = await self._source.fetch_index(index_digest)
             is_resumed = self._sizes.pop(index_digest, None) is not None
-            self._evict_bytes(index.size)
+            await self._evict_bytes(index.size)
             if not is_resumed:
                 await self._free_disk_space(index.size, index_digest)
             download = await self._storage.open_download(index_digest, index)
             self._downloads[index_digest] = download
             self._sizes[index_digest] = index.size
+        return download
+
+    async def download_file(self, index_digest: bytes) -> Download:
+        download = await self.open_download(index_digest)
         # The file is sparse, so another program may have taken its space since an earlier attempt.
         await self._free_disk_space(download.count_missing_bytes(), index_digest)
         await self._source.complete_download(download)
@@ -91,13 +99,16 @@ class DownloadCache:
         while log.count_bytes() and log.count_used_disk_bytes() > target_bytes:
             log.delete_newest_file()
 
-    def _evict_bytes(self, byte_count: int) -> None:
+    async def _evict_bytes(self, byte_count: int) -> None:
         if byte_count > self._max_bytes:
             raise CacheFullError(
                 f"the weight cache is capped at {self._max_bytes} bytes, but the next file "
                 f"needs {byte_count}"
             )
+        if (log := self._storage.log) and self.count_free_bytes() < byte_count + log.count_bytes():
+            # A pending base may have no file to delete yet, and the one that it replaces has one.
+            await log.wait_for_writes()
         while self._sizes and self.count_free_bytes() < byte_count:
             self.delete_download(next(iter(self._sizes)))
-        while self._storage.log and self.count_free_bytes() < byte_count:
-            self._storage.log.delete_newest_file()
+        while log and self.count_free_bytes() < byte_count:
+            log.delete_newest_file()

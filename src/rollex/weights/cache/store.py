@@ -148,6 +148,10 @@ class WeightStore:
             reversed_deltas,
             {usable_version: cost for usable_version, (_, cost) in usable.items()},
         )
+        if route and self._downloads.is_unmeasured(digest := route[0].file.index_digest):
+            await self._downloads.open_download(digest)
+            await self.advance_toward(manifest, version)
+            return
         start = route[0].base_version if route else version
         if saved is None or start is None or start in self._versions:
             await self._install_artifact(manifest, route[0])

@@ -182,7 +182,9 @@ class VersionLog:
             logger.warning(
                 "cannot write %s, so the next start may download it: %s", entry.path, error
             )
-            self._retry_version = entry.version + _RETRY_VERSION_COUNT
+            # Nothing was written into a directory that its owner has deleted.
+            if not isinstance(error, FileNotFoundError):
+                self._retry_version = entry.version + _RETRY_VERSION_COUNT
             replaced = [*replaced, entry]
         for each in replaced:
             self._directory.delete_file(each.path)
