@@ -51,9 +51,13 @@ FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
 
 
 def encode_weights(chain):
-    """Return a safetensors file whose only tensor is the 32 bytes of `chain`."""
-    header = json.dumps({"chain": {"dtype": "U8", "shape": [32], "data_offsets": [0, 32]}})
-    return struct.pack("<Q", 72) + header.ljust(72).encode() + bytes.fromhex(chain)
+    """Return a safetensors file whose only tensor is the 32 bytes of `chain` and a constant part.
+
+    With that part, a snapshot has the size of about 20 deltas, so the learner merges deltas.
+    """
+    data = bytes.fromhex(chain) + blake3(b"constant").digest(1200)
+    tensor = {"dtype": "U8", "shape": [len(data)], "data_offsets": [0, len(data)]}
+    return struct.pack("<Q", 80) + json.dumps({"chain": tensor}).ljust(80).encode() + data
 
 
 def extend_chain(chain, samples):

@@ -155,7 +155,9 @@ async def run_trainer():
     async with contextlib.AsyncExitStack() as stack:
         clients = [
             await stack.enter_async_context(
-                connect_learner(options["config_path"], options["overrides"])
+                connect_learner(
+                    options["config_path"], options["overrides"], snapshot_every_versions=4
+                )
             )
             for _ in range(options["rank_count"])
         ]
