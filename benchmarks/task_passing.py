@@ -3,7 +3,8 @@
     python -m benchmarks.task_passing --demand-count 8
 
 The real state machine runs in simulated time. Both keys first deliver samples. One then releases a
-lease, and the other sends `--demand-count` demands, at once or spread over `--spread-s`.
+lease, and the other sends `--demand-count` demands, at once or spread over `--spread-s`. Before the
+release, a third key delivers `--burst-count` samples instantly, to lower the mean sample duration.
 """
 
 import argparse
@@ -11,12 +12,14 @@ import heapq
 import random
 import statistics
 
+from rollex.protocol.commands import Tick
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness
 
 HONEST_WORKER_COUNT = 40
 # From one release to the next.
 ATTEMPT_MS = 12_000
+TICK_INTERVAL_MS = 100
 
 
 class Simulation(Harness):
@@ -41,6 +44,12 @@ class Simulation(Harness):
         event = self.time_ms + int(delay_ms), next(self.identifiers), action, arguments
         heapq.heappush(self.events, event)
 
+    def apply_tick(self):
+        # A cell without a verifier stops granting leases.
+        self.rescore_all()
+        self.apply(Tick())
+        self.call_later(TICK_INTERVAL_MS, self.apply_tick)
+
     def take_lease(self, worker, is_colluder):
         lease = worker.take_lease()
         if (released_at_ms := self.release_times_ms.pop(lease.task_id, None)) is not None:
@@ -61,6 +70,8 @@ class Simulation(Harness):
         reader, colluder = self.add_volunteer(), self.add_volunteer()
         for lease in colluder.request_grant(options.demand_count * options.has_deliveries).leases:
             colluder.submit(lease)
+        if options.burst_count:
+            self.add_volunteer().submit_samples(options.burst_count)
         lease = reader.take_lease()
         reader.release(lease)
         self.release_times_ms[lease.task_id] = self.time_ms
@@ -70,6 +81,8 @@ class Simulation(Harness):
 
     def run(self):
         options = self.options
+        if options.burst_count:
+            self.apply_tick()
         for index in range(options.attempt_count):
             self.call_later(2000 * options.lease_s + index * ATTEMPT_MS, self.attempt_pass)
         while len(self.reissues) < options.attempt_count:
@@ -93,6 +106,7 @@ def parse_arguments(arguments=None):
     parser.add_argument("--lease-s", type=float, default=8)
     parser.add_argument("--demand-count", type=int, default=1)
     parser.add_argument("--spread-s", type=float, default=0)
+    parser.add_argument("--burst-count", type=int, default=0)
     parser.add_argument("--no-deliveries", dest="has_deliveries", action="store_false")
     parser.add_argument("--attempt-count", type=int, default=100)
     parser.add_argument("--seed", type=int, default=0)

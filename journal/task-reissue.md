@@ -35,6 +35,21 @@ The delay is uniform up to the least of 5 s, a step, and a sample's mean duratio
 
 A task is reissued after 2.5 s on average instead of 0.02 s, and after 6.0 s instead of 3.0 s with samples of 80 s.
 
+With two cells of 20 honest workers each, on the state machines, eight demands over 5 s won 8 of 100 attempts in cell 0 and 9 in cell 1, where their share was 0.074.
+Eight at once, 64 without a delivery, and a second key in the other cell won none. So the share that counts is that of the cell.
+
+## A burst of instant deliveries
+
+A sample's mean duration follows the last 64 deliveries, so a third key could remove the delay by delivering a few hundred samples at once, however large the fleet.
+They would be forged, but a ban of that key does not touch the other two. The bound on the delay is now renewed at each tick and falls by at most 0.1 s a second, so an attacker must dominate the cell's deliveries for up to 50 s.
+
+| `--demand-count 8 --attempt-count 30`, and | Wins before | Wins after |
+|---|---|---|
+| `--burst-count 256 --spread-s 0.15` | 19 | 1 |
+| `--burst-count 512 --spread-s 0.003` | 27 | 0 |
+
+A fixed bound of 5 s was not chosen, since it would delay every reissue in a fleet with short samples.
+
 ## What remains
 
 Credits can be saved: a key may hold several leases, deliver them together and spend them within 5 s. So a colluder's chance can exceed its long-run share of the work by the time for which it saves,

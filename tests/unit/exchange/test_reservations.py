@@ -130,6 +130,7 @@ def test_colluder_cannot_choose_to_get_a_task_whose_seeds_it_knows():
         ("--demand-count 8", 0.1),
         ("--demand-count 8 --spread-s 5", 0.2),
         ("--demand-count 64 --spread-s 10 --no-deliveries", 0),
+        ("--demand-count 8 --spread-s 0.15 --burst-count 256", 0.1),
     ],
 )
 def test_colluder_wins_a_reopened_task_only_in_proportion_to_its_deliveries(

@@ -14,6 +14,8 @@ from rollex.protocol.samples import GroupStatistics, Sample
 _REPORTED_CLOSED_TASKS = 100
 _MIN_FAILED_ACCOUNTS = 3
 _MAX_REISSUE_DELAY_MS = 5_000
+# The bound on the reissue delay falls by at most 1 ms in this time.
+_REISSUE_BOUND_DECAY_MS = 10
 
 
 def open_group(state: CellState, lacks_tools: bool = False) -> Group:
@@ -135,11 +137,22 @@ def trim_group_flags(state: CellState) -> None:
     state.first_flagged_group_id = first_id
 
 
-def _draw_reissue_delay_ms(state: CellState, group: Group, task_id: int) -> int:
+def renew_reissue_delay_bound(state: CellState) -> None:
+    """A burst of instant deliveries takes `mean_sample_ms` to 0, so the bound decays by time."""
+    decay_ms = round(_REISSUE_BOUND_DECAY_MS * _compute_reissue_delay_bound_ms(state))
+    state.reissue_bound_zero_at_ms = state.time_ms + decay_ms
+
+
+def _compute_reissue_delay_bound_ms(state: CellState) -> float:
     """Within the mean duration of a lease, about every slot of the fleet asks for another."""
+    decayed_ms = (state.reissue_bound_zero_at_ms - state.time_ms) / _REISSUE_BOUND_DECAY_MS
+    return min(max(state.mean_sample_ms, decayed_ms), state.step_duration_ms, _MAX_REISSUE_DELAY_MS)
+
+
+def _draw_reissue_delay_ms(state: CellState, group: Group, task_id: int) -> int:
     holder_id = group.holder_ids[task_id % state.settings.group_size]
-    max_delay_ms = min(state.mean_sample_ms, state.step_duration_ms, _MAX_REISSUE_DELAY_MS)
-    return int(max_delay_ms * state.draw_uniform(b"reissue", task_id, holder_id))
+    draw = state.draw_uniform(b"reissue", task_id, holder_id)
+    return int(_compute_reissue_delay_bound_ms(state) * draw)
 
 
 def _list_weights_without_tools(state: CellState) -> tuple[float, ...]:

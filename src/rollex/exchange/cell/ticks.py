@@ -10,6 +10,7 @@ from rollex.exchange.cell import (
     scheduling,
     sessions,
     shares,
+    tasks,
 )
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification import audits, delays, timeouts, volunteer_checks
@@ -27,6 +28,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= leases.expire_overdue_leases(state, 2 * limit)
     has_more_work |= reclamation.mark_late_leases(state, 2 * limit)
     shares.advance_period(state)
+    tasks.renew_reissue_delay_bound(state)
     volunteer_checks.cancel_overdue_volunteer_checks(state)
     enrollment_pacing.drop_paid_debt(state)
     has_more_work |= audits.expire_holds(state, limit)
