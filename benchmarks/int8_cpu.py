@@ -93,31 +93,22 @@ def write_models(arguments, directory):
     safetensors.torch.save_file(state, directory / "huggingface.bin")
 
 
-def write_gguf(config, path):
+def write_random_gguf(config, path):
     import gguf
+    from gguf_files import Q8_0, write_gguf
 
-    writer = gguf.GGUFWriter(path, "llama")
-    writer.add_context_length(8192)
-    writer.add_embedding_length(config["hidden_size"])
-    writer.add_feed_forward_length(config["intermediate_size"])
-    writer.add_block_count(config["num_hidden_layers"])
-    writer.add_head_count(config["num_attention_heads"])
-    writer.add_head_count_kv(config["num_key_value_heads"])
-    writer.add_layer_norm_rms_eps(1e-5)
-    writer.add_vocab_size(config["vocab_size"])
-    writer.add_tokenizer_model("none")
-    kind = gguf.GGMLQuantizationType.Q8_0
-    blocks = gguf.quantize(np.random.default_rng(0).normal(0, 0.02, (9973, 32)).astype("f"), kind)
-    for _, name, shape in list_parameters(config):
+    blocks = gguf.quantize(np.random.default_rng(0).normal(0, 0.02, (9973, 32)).astype("f"), Q8_0)
+
+    def create_tensor(shape):
         if len(shape) == 1:
-            writer.add_tensor(f"{name}.weight", np.ones(shape, np.float32))
-        else:
-            values = np.resize(blocks, (shape[0], shape[1] // 32 * 34))
-            writer.add_tensor(f"{name}.weight", values, raw_dtype=kind)
-    writer.write_header_to_file()
-    writer.write_kv_data_to_file()
-    writer.write_tensors_to_file()
-    writer.close()
+            return np.ones(shape, np.float32)
+        return np.resize(blocks, (shape[0], shape[1] // 32 * 34))
+
+    tensors = (
+        (f"{name}.weight", create_tensor(shape)) for _, name, shape in list_parameters(config)
+    )
+    constants = {"max_position_embeddings": 8192, "rms_norm_eps": 1e-5}
+    write_gguf(path, config | constants, 10_000.0, tensors)
 
 
 def measure_seconds(function, *arguments):
@@ -202,7 +193,7 @@ class LlamaRunner:
 
         self.api, path = llama_cpp, directory / "model.gguf"
         if not path.exists():
-            write_gguf(json.loads((directory / "config.json").read_text()), path)
+            write_random_gguf(json.loads((directory / "config.json").read_text()), path)
         llama_cpp.llama_backend_init()
         parameters = llama_cpp.llama_model_default_params()
         self.model = llama_cpp.llama_model_load_from_file(bytes(path), parameters)

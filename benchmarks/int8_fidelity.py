@@ -14,6 +14,7 @@ import llama_cpp
 import numpy as np
 import torch
 import transformers
+from gguf_files import Q8_0, write_gguf
 
 from rollex.policies.int8.architecture import parse_architecture
 from rollex.policies.int8.backend import PAGE_SIZE, Chunk, create_step
@@ -25,18 +26,8 @@ from rollex.protocol.manifests import Weights
 TEMPERATURE = 0.8
 
 
-def write_gguf(model, path):
-    config, writer = model.config, gguf.GGUFWriter(path, "llama")
-    writer.add_context_length(config.max_position_embeddings)
-    writer.add_embedding_length(config.hidden_size)
-    writer.add_feed_forward_length(config.intermediate_size)
-    writer.add_block_count(config.num_hidden_layers)
-    writer.add_head_count(config.num_attention_heads)
-    writer.add_head_count_kv(config.num_key_value_heads)
-    writer.add_layer_norm_rms_eps(config.rms_norm_eps)
-    writer.add_rope_freq_base(config.rope_parameters["rope_theta"])
-    writer.add_vocab_size(config.vocab_size)
-    writer.add_tokenizer_model("none")
+def iterate_gguf_tensors(model):
+    config = model.config
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config.num_hidden_layers)
     for key, parameter in model.named_parameters():
         name, values = names.get_name(key, (".weight",)), parameter.detach().numpy()
@@ -44,15 +35,7 @@ def write_gguf(model, path):
             # llama.cpp rotates adjacent pairs of a head.
             halves = values.reshape(-1, 2, config.head_dim // 2, config.hidden_size)
             values = halves.swapaxes(1, 2).reshape(values.shape)
-        if values.ndim == 1:
-            writer.add_tensor(name, values)
-        else:
-            kind = gguf.GGMLQuantizationType.Q8_0
-            writer.add_tensor(name, gguf.quantize(values, kind), raw_dtype=kind)
-    writer.write_header_to_file()
-    writer.write_kv_data_to_file()
-    writer.write_tensors_to_file()
-    writer.close()
+        yield name, values if values.ndim == 1 else gguf.quantize(values, Q8_0)
 
 
 def create_llama_engine(path, length):
@@ -120,7 +103,11 @@ def main():
         return (torch.as_tensor(logits[-arguments.tokens :]).float() / TEMPERATURE).log_softmax(-1)
 
     with tempfile.TemporaryDirectory() as directory:
-        write_gguf(model, path := Path(directory) / "model.gguf")
+        path, rope_theta = (
+            Path(directory) / "model.gguf",
+            model.config.rope_parameters["rope_theta"],
+        )
+        write_gguf(path, model.config.to_dict(), rope_theta, iterate_gguf_tensors(model))
         expected = [
             normalize_logits(model(torch.tensor([ids[:-1]])).logits[0]) for ids in sequences
         ]
