@@ -2,10 +2,11 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from rollex.learner import claims
+from rollex.learner import claims, steps
 from tests.support.learners import create_learner_harness
 
 
@@ -34,7 +35,21 @@ async def test_trainer_that_mostly_waits_waits_for_whole_groups(monkeypatch):
     assert len(await step) == 8
 
 
-async def test_timed_step_that_defers_them_takes_all_before_it_ends():
+@pytest.mark.parametrize("batch_s", [0, 1, 2, 3])
+async def test_timed_step_that_defers_them_takes_all_before_it_ends(monkeypatch, batch_s):
+    """The step's clock advances only in its pauses, and by `batch_s` for each batch."""
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+
+    async def advance_clock(_planner, deadline):
+        clock.now_s = max(clock.now_s, deadline)
+
+    def record_slow_seal(planner, sample_count, record_seal=steps.StepPlanner.record_seal):
+        clock.now_s += batch_s
+        record_seal(planner, sample_count)
+
+    monkeypatch.setattr(steps, "time", clock)
+    monkeypatch.setattr(steps.StepPlanner, "_sleep_until", advance_clock)
+    monkeypatch.setattr(steps.StepPlanner, "record_seal", record_slow_seal)
     harness = await create_learner_harness(
         group_size=4, max_lag=1, min_batch_samples=1, max_batch_samples=256
     )
@@ -42,7 +57,7 @@ async def test_timed_step_that_defers_them_takes_all_before_it_ends():
     harness.deliver_samples([lease for lease in leases if lease.task_id % 4])
     await harness.publish_version()
     harness.deliver_samples(harness.lease_tasks(4))
-    assert len(await harness.collect_samples(duration_s=0.5)) == 52
+    assert len(await harness.collect_samples(duration_s=32)) == 52
 
 
 async def test_timed_step_of_a_busy_trainer_ends_on_time_although_every_claim_is_full(monkeypatch):

@@ -23,7 +23,8 @@ class GatedEnvironment(SyntheticEnvironment):
     runs_code = True
 
     def score_completion(self, problem, completion):
-        if (gate := Path(os.environ.get("SCORER_GATE", "/nonexistent"))).exists():
+        gate = Path(os.environ.get("SCORER_GATE", "/nonexistent"))
+        with contextlib.suppress(FileNotFoundError):
             (gate / str(os.getpid())).touch()
         while gate.exists():
             time.sleep(0.01)
