@@ -95,7 +95,7 @@ def test_a_reference_keeps_its_currency(tmp_path):
         (b'{"question": " ", "answer": 1}', "expected text"),
         (b'{"question": "a", "answer": null}', r"no ground_truth or answer.*answer \(null\)"),
         (b'{"question": "a", "answer": true}', "expected text, a number or a list"),
-        (b'{"question": "a", "answer": NaN}', "nan"),
+        (b'{"question": "a", "answer": NaN}', "the answer is nan; expected a finite number"),
         (b'{"question": "a", "answer": "####"}', "no value after ####"),
         (b'{"question": "a", "answer": "Add them.\\nSo 5."}', "is prose"),
         (b'{"question": "a", "answer": "1.250,5"}', "ambiguous"),

@@ -36,6 +36,7 @@ def test_slow_worker_keeps_its_lease_while_it_sends_heartbeats():
     for _ in range(10):
         harness.advance_time(10)
         slow.request_grant(0)
+    harness.skip_reissue_wait()
     assert harness.add_volunteer().take_lease().task_id != lease.task_id
 
 

@@ -118,6 +118,8 @@ def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_hold
     assert honest.request_grant(1).leases == []
     harness.advance_time(3)
     assert stranger.request_grant(1).leases == []
+    # Neither demand reopened the task. A refusal alone would not show that.
+    assert not harness.state.reopened_group_ids
     lease = take_task(honest, held.task_id)
     harness.advance_time(0.5)
     # The refused demand waits in the gateway, which draws it.
