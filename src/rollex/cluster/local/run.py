@@ -167,6 +167,8 @@ def _start_trainer(cluster: LocalCluster, command: Sequence[str]) -> None:
     # Workers and verifiers need the other cores.
     thread_count = os.environ.get("OMP_NUM_THREADS", str(max(1, count_usable_cores() * 3 // 4)))
     environment = {"ROLLEX_CONFIG": str(cluster.config_path), "OMP_NUM_THREADS": thread_count}
+    # On shared cores, PyTorch's threads would spin at each barrier for one that is not running.
+    environment["OMP_WAIT_POLICY"] = os.environ.get("OMP_WAIT_POLICY", "passive")
     cluster.add_process("trainer", command, _LEARNER_ENVIRONMENT | environment)
     cluster.start_process("trainer")
 
