@@ -26,9 +26,9 @@ That policy's fingerprint must cover the minor release, because workers compute 
 `examples/train_trl.py` on a local cluster with two `int8` workers, on shared cores: SmolLM2-135M-Instruct, LoRA of rank 16, `beta` 0.01, 32 samples a step, one run per rate.
 Accuracy is greedy, on 300 held-out problems, with a standard error of 3 points.
 
-| Learning rate | Version 0 | 10 | 20 | 30 | Mean reward of steps 1-10, 11-20, 21-30 |
-|---|---|---|---|---|---|
-| **2e-4** | 33% | 37% | 33% | 48% | 0.24, 0.22, 0.39 |
-| 5e-5, stopped at version 14 | 33% | 35% | | | 0.16 |
+| Learning rate | Version 0 | 10 | 20 | 30 | 40 | Mean reward of steps 1-10, 11-20, 21-30 |
+|---|---|---|---|---|---|---|
+| **2e-4** | 33% | 37% | 33% | 48% | 42% | 0.24, 0.22, 0.39 |
+| 5e-5, stopped at version 14 | 33% | 35% | | | | 0.16 |
 
 At 2e-4 the gain is not monotonic, and the entropy falls from 0.5 to 0.1 nats within 30 steps, so a long run may need a lower rate. The run at 5e-5 is too short to show that.
