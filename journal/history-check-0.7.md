@@ -70,6 +70,8 @@ Each ran once, on a shared machine with a load average of up to 88 on 32 cores. 
 | bc1033ff | 601 | 1, `replay` | `restore`, `from_version` | 335,684; 970 | 38; 4 | 1 `unread_sample` (e) |
 | bc1033ff | 602 | 2, `replay` | `restore`, `new_run` | 332,132; 818 | 47; 3 | None |
 | bc1033ff, after (e) | 601 | 1, `replay` | `restore`, `from_version` | 281,313; 925 | 34; 2 | None |
+| 06437e99 | 801 | 1, `replay` | `restore`, `from_version` | 128,152; 165 | 41; 3 | None |
+| 69cef327, and (f) | 802 | 2, `episodes` | `restore`, `new_run` | 123,402; 177 | 45; 3 | None |
 
 Reports (a) to (d) were of documented behavior, so the predicate was corrected and the same history was checked again, without a report. For (a), that covered only the checks of seals.
 
@@ -81,6 +83,11 @@ Reports (a) to (d) were of documented behavior, so the predicate was corrected a
   A history with only moves (seed 701, 21,306 acknowledgements, 15 moved workers) passes with that, and has 18 reports without it.
 - (e) The harness read a cell's last 10,000 samples after one node's power loss, but 25,199 had been acknowledged since. So 1,968 earlier ones were read only later,
   and none was lost. It now counts back from the power loss, and the trial was repeated.
+- (f) Up to seed 801, the trainer's weights had 112 bytes, so the learner stored only snapshots and no history had a merged delta. Since 0e5f4384 they have
+  1,320 bytes, with a merged delta every 4 versions and a base every 9. Seed 802 ran with that trainer and with the three fixes of the worker's cache in [long-lived-bases.md](long-lived-bases.md#independent-test).
+
+Seeds 801 and 802 had 60 workers and shared five cores with other tests. They ran without L49's exception, which 2cef3f91 removed. No predicate checks to whom or when a
+reopened task is offered, the order of admission, or separate hosts for rescores and audits. The upgrade check from 0.6.0 (`killed`, one and two cells) passed on the same day's source.
 
 Other observations:
 

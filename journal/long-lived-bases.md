@@ -54,3 +54,29 @@ Huffman coding spends a bit on each gap escape, and an int8 delta has a dozen fo
 - A returning worker peaked at 2.7 times the model. Writing a dense patch kept the positions of all changes, 8 bytes each.
 
 With 3.8 GB on 6 cores, a publication took 1.8 to 3.2 s whether or not a merge was running.
+
+## Independent test
+
+A model tester that wrote none of this ran real processes with a model of 16 MB and step deltas of 78 to 138 kB, on five busy cores. Each case ran once.
+Except in the upgrade, the policy hashed every version that it was given, and none was wrong.
+
+| Case | Result |
+|---|---|
+| A cold join at 1.5 times the deltas' rate, with SIGKILL of the worker and of the gateway, and a pause of 28 s | 149 s and 17.8 MB |
+| A return after 160 versions and one base | 1.7 MB |
+| A flipped bit, a truncated or a missing file in the worker's directory | Rebuilt, or downloaded again |
+| `--max-disk-mb` of 1.2 copies | One snapshot in 350 versions |
+| Six kills of the learner, most just after a merge was due, with a checkpoint every 25 versions, and then a backup and a restore; with two cells, and with `disk_limit_mb` | Merging resumed |
+| `ban verify` of a version whose step deltas were deleted, in cell 0 and in cell 1 | Reproduced |
+| `weights export` and `run new --from-version` of a checkpoint after a base | The right weights; the worker downloaded no snapshot |
+| A run and a worker's cache from 0.6.0 | Its deltas were merged, and the worker downloaded no snapshot |
+| A relay, which was then killed; a peer whose base was damaged | The join finished |
+
+It found four bugs, each of which now has a test:
+
+- A peer served its base only after it had held the newest version, which it never did while bandwidth was short. With 4 Mbit/s of egress, a cold join beside such a peer took 64 s, and 20 s after the fix.
+- A download evicted a base whose write had not begun. The file then stayed outside `--max-disk-mb` until a restart: twice the cap, in a test within one process.
+- A restart counted a partial download as complete, so it finished a replaced snapshot of which it had 3%.
+- If the directory was deleted before a base's write, no base was saved for 100 versions.
+
+If 60% of the steps change nothing, the median delta is nearly empty and files are kept longer: 7.5 snapshots and 853 files after 900 versions, within one process. A longer run was not tried.
