@@ -49,6 +49,19 @@ def test_unusable_segments_are_refused(max_context_lag, token_counts, reason):
         volunteer.submit_segments(lease, token_counts)
 
 
+@pytest.mark.parametrize("token_counts", [{0: 1}, {0: 1, 1: 1}])
+def test_reveal_whose_last_token_is_stale_ends_the_lease(token_counts):
+    harness, volunteer, [lease] = lease_and_publish(4, max_context_lag=8)
+    with pytest.raises(RefusedError, match=Reason.STALE):
+        volunteer.submit_segments(lease, token_counts)
+
+    assert harness.get_sample_state(lease) is SampleState.ABANDONED
+    assert harness.state.totals.lost_lease_counts == {"aged_out": 1}
+    harness.skip_reissue_wait()
+    assert harness.add_volunteer().take_lease().task_id == lease.task_id
+    check_invariants(harness.state)
+
+
 def test_context_is_decided_at_the_seal_and_replayed():
     harness, volunteer, [lease] = lease_and_publish(3, max_context_lag=8)
     volunteer.submit_segments(lease, {0: 10, 1: 20, 3: 30})
