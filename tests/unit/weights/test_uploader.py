@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import weakref
+from types import SimpleNamespace
 
 import pytest
 from msgspec import msgpack
@@ -17,6 +18,7 @@ from rollex.protocol.swarm import (
     PiecesMissing,
 )
 from rollex.weights.cache.download import Download
+from rollex.weights.swarm import uploader
 from rollex.weights.swarm.downloader import Downloader
 from rollex.weights.swarm.network import PeerNetwork
 from rollex.weights.swarm.pieces import PieceFile, decode_mask
@@ -140,3 +142,19 @@ async def test_paused_worker_makes_no_offer_until_it_resumes(sharer):
     sharer.source.network.is_paused = False
     sharer.source.set_manifest(sharer.chain.manifest)
     assert len(link.messages) == 1
+
+
+@pytest.mark.parametrize(("declined_count", "expected_count"), [(0, 1), (20, 5)])
+async def test_offers_overlap_when_most_are_declined(
+    sharer, monkeypatch, declined_count, expected_count
+):
+    monkeypatch.setattr(uploader, "time", SimpleNamespace(monotonic=lambda: 1000.0))
+    monkeypatch.setattr(uploader, "_LOOKAHEAD_ROUND_TRIPS", 0)
+    file = PieceFile(sharer.chain.artifacts[0], sharer.downloads[sharer.digest])
+    # A piece takes 0.11 s, which is just over five times the minimum lookahead.
+    sharer.source.network.uplink.controller.spare_bytes_per_s = file.piece_bytes / 0.11
+    for _ in range(declined_count):
+        reply = PiecesMissing(sharer.digest, b"", is_reply=True)
+        sharer.uploader.handle_message(sharer.request_first_piece(), reply)
+    links = [sharer.request_first_piece() for _ in range(10)]
+    assert sum(len(link.messages) for link in links) == expected_count

@@ -133,8 +133,9 @@ class Downloader:
         else:
             source.offered_mask = offered_mask = 0
         if transfer is None or not (mask := offered_mask & transfer.open_mask):
-            self._announce_to(source, is_reply=True)
+            # The reply prompts the next offer, so it comes last.
             self._announce_forwarded(source)
+            self._announce_to(source, is_reply=True)
             return
         index = self._choose_piece(mask, transfer.file.piece_count)
         timer = transfer.reserve_pieces(1 << index)

@@ -31,6 +31,9 @@ _OFFER_TIMEOUT_S = 0.4
 _LOOKAHEAD_ROUND_TRIPS = 2.5
 _MIN_LOOKAHEAD_S = 0.02
 _SMOOTHING = 0.125
+# Most offers are declined when receivers have many sources, so each counts only for the share that
+# is accepted (journal/scarce-bandwidth.md). The minimum bounds the queue if all are accepted.
+_MIN_ACCEPTED_SHARE = 0.2
 # A forwarded piece is uploaded several times. It ranks higher for up to this share of a file.
 _FORWARDED_RANK_FACTOR = 32.0
 _MAX_FORWARDED_SHARE = 0.25
@@ -75,6 +78,7 @@ class Uploader:
         # When the piece that is being sent should end.
         self._sent_at = 0.0
         self._round_trip_s = 0.1
+        self._accepted_share = 1.0
         self._timer: asyncio.TimerHandle | None = None
 
     async def run(self) -> None:
@@ -116,7 +120,7 @@ class Uploader:
                 decode_mask(message.mask),
             )
             if message.is_reply:
-                self._end_offer(receiver)
+                self._end_offer(receiver, is_accepted=False)
                 receiver.offered_digest = None
         elif isinstance(message, PieceChosen):
             self._handle_choice(receiver, message)
@@ -141,7 +145,7 @@ class Uploader:
             self._timer = asyncio.get_running_loop().call_later(delay_s + 0.002, self.make_offers)
 
     def _handle_choice(self, receiver: _Receiver, choice: PieceChosen) -> None:
-        file = self._get_file(digest := self._end_offer(receiver))
+        file = self._get_file(digest := self._end_offer(receiver, is_accepted=True))
         if not receiver.offered_mask >> choice.piece_index & 1:
             raise CorruptDataError(f"piece {choice.piece_index} was not offered")
         for is_forwarded, (requested_digest, _) in receiver.requests.items():
@@ -166,7 +170,8 @@ class Uploader:
             else:
                 delay_s, reserved_bytes = min(delay_s, remaining_s), reserved_bytes + byte_count
         lookahead_s = max(_MIN_LOOKAHEAD_S, _LOOKAHEAD_ROUND_TRIPS * self._round_trip_s)
-        slack_s = lookahead_s - reserved_bytes / bytes_per_s
+        # An accepted offer takes as many round trips as there are offers for each.
+        slack_s = lookahead_s / self._accepted_share - reserved_bytes / bytes_per_s
         return min(delay_s, self._sent_at - slack_s - now) if slack_s > 0 else delay_s
 
     def _offer_best_receiver(self) -> bool:
@@ -195,12 +200,12 @@ class Uploader:
         receiver, digest, file = best
         receiver.offered_digest, receiver.offered_mask = digest, file.present_mask
         receiver.offer_counts[digest] += 1
-        self._offers[receiver] = time.monotonic(), file.piece_bytes
+        self._offers[receiver] = time.monotonic(), file.piece_bytes * self._accepted_share
         offer = PiecesOffered(digest, encode_mask(file.present_mask))
         receiver.link.send_message(offer)
         return True
 
-    def _end_offer(self, receiver: _Receiver) -> bytes:
+    def _end_offer(self, receiver: _Receiver, *, is_accepted: bool) -> bytes:
         if receiver.offered_digest is None or receiver.is_queued:
             raise CorruptDataError("a receiver answered an offer that was not made")
         # An offer follows the last piece, so this bounds a link's send buffer to one piece.
@@ -209,6 +214,8 @@ class Uploader:
         offer = self._offers.pop(receiver, None)
         round_trip_s = min(time.monotonic() - offer[0] if offer else math.inf, _OFFER_TIMEOUT_S)
         self._round_trip_s += _SMOOTHING * (round_trip_s - self._round_trip_s)
+        share = self._accepted_share + _SMOOTHING * (is_accepted - self._accepted_share)
+        self._accepted_share = max(share, _MIN_ACCEPTED_SHARE)
         return receiver.offered_digest
 
 
