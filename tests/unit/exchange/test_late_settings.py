@@ -59,15 +59,17 @@ def test_raised_max_lag_starts_after_a_step_that_has_sealed_context_tokens():
 def test_raised_max_lag_revives_no_expired_sample_and_later_ones_still_expire(max_context_lag):
     harness = Harness(max_lag=1, max_context_lag=max_context_lag)
     volunteer = harness.add_volunteer()
-    expired_lease, late_lease = volunteer.request_grant(2).leases
+    expired_lease, refused_lease, late_lease = volunteer.request_grant(3).leases
     volunteer.submit(expired_lease)
     harness.publish(3)
     harness.advance_time()
     with pytest.raises(RefusedError, match="stale"):
-        volunteer.submit(late_lease)
+        volunteer.submit(refused_lease)
     harness.settings = replace(harness.settings, max_lag=4)
     harness.epoch = harness.open_session().epoch
     assert harness.state.samples[expired_lease.sample_id].state is SampleState.EXPIRED
+    with pytest.raises(RefusedError, match="stale"):
+        volunteer.submit(refused_lease)
     if max_context_lag is None:
         with pytest.raises(RefusedError, match="stale"):
             volunteer.submit(late_lease)
