@@ -21,7 +21,10 @@ from rollex.protocol.run import Problem
 from rollex.protocol.seeds import ALL_POSITIONS, build_position_seeds
 from rollex.protocol.segments import Segment
 
+# Environments come last, because some tests append one.
 _ENTRY_POINTS = f"""
+[rollex.rewards]
+characters = {__name__}:count_characters
 [rollex.policies]
 faulty = {__name__}:FaultyPolicy
 stepwise = {__name__}:FaultyStepwisePolicy
@@ -34,8 +37,6 @@ constant = {__name__}:ConstantEnvironment
 parity = {__name__}:ParityEnvironment
 scaled = {__name__}:ScaledEnvironment
 large = {__name__}:LargeEnvironment
-[rollex.rewards]
-characters = {__name__}:count_characters
 """
 
 
