@@ -13,7 +13,8 @@ from rollex.weights.swarm.pieces import Catalog
 
 # Retention assumes one step delta per step, and the second one lets a join catch up.
 _RESERVED_DELTAS_PER_STEP = 2
-_MIN_RESERVED_SHARE, _MAX_RESERVED_SHARE = 0.1, 0.5
+# A larger share leaves a small egress too little for the first copies of each delta.
+_MIN_RESERVED_SHARE, _MAX_RESERVED_SHARE = 0.1, 0.2
 # A join loses its position after this many times its route's bytes, so it cannot block the queue.
 _MAX_ROUTE_COUNT = 4
 # How much time that was spent waiting for a free root is made up for.
