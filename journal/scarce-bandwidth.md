@@ -27,13 +27,73 @@ more seeds (0.47), forwarding for two receivers (0.49 to 0.50), or a higher valu
 The workloads confirm much less: 0.427 for `home-15gb`, and 0.589 for `home` with 14 GB, against 0.570 before. Both runs were void, and both
 miss their targets. The old mesh has no valid run of `home-15gb`. An earlier state, without the supply plan, gave 0.613 with 14 GB on 1,000 machines, also void.
 
-In `home-15gb` the uplinks are 59% busy, and the fresh machines have little lag, so the plan serves too few. In simulation, the workers that a larger plan
-adds fall behind although uplinks are idle, and the cause was not found. A fifth of the supply cannot punch and reaches only open ports.
+In that run of `home-15gb` the uplinks were 59% busy.
+
+## Why the uplinks were idle
+
+A source knows what a receiver lacks only from that receiver's last message. With up to 24 sources for each receiver, this is usually outdated, so **four of five offers
+were declined**. An offer reserved the uplink for a whole piece, so only one was outstanding, and each refusal cost a round trip. Sampling every source's state showed 37 to 39% of the
+offered rate waiting for an answer, and only 5% lacking demand or pieces. The first guess, that forwarders had too few receivers for the same file, was wrong.
+
+All simulations below have these keys, and differ by about 0.03 between repeats (the old mesh gave 0.35 and 0.41):
+
+```
+fleet.worker_count=400 fleet.account_count=220 environment.weight_egress_mbit_s=200 measure_from_s=210 measure_until_s=390
+```
+
+| Option, `home-15gb` with its own seed | Uplinks busy | Fresh |
+|---|---|---|
+| Before | 56% | 0.41 |
+| Receivers tell all sources within 0.1 s what they still lack | 71% | 0.43 |
+| The lookahead is divided by the accepted share of offers | 83% | 0.47 |
+| **That, and an offer reserves only the accepted share of a piece** (two runs, with minimum shares of 0.15 to 0.25) | 92 to 96% | 0.46 to 0.49 |
+| Both, and receivers tell their sources every second | 91% | 0.49 |
+
+| Workload | Busy, before and after | Fresh, before and after | Ceiling; without the uplinks that cannot punch |
+|---|---|---|---|
+| `home-15gb`, seed 2 | 67%, 97% | 0.488, 0.579 | 0.70; 0.66 |
+| `home-15gb`, seed 3 | 54%, 95% | 0.438, 0.496 | 0.60; 0.59 |
+| `home` with 14 GB | 85%, 94% | 0.690, 0.696 | 0.81; 0.79 |
+| `home`, from 120 to 240 s | 48%, 48% | 0.987, 0.989 | |
+| `home-7b`, from 120 to 240 s | 82%, 82% | 0.987, 0.987 | |
+
+On real processes, with seed 3, these 400 machines and one gateway process, token efficiency rose from 0.331 to 0.386, and weight traffic from 1,315 to 1,849 Mbit/s.
+Both runs were void (scheduling delays of 226 and 243 ms). The full workloads were not run again.
+
+### What remains
+
+The uplinks are now full, so further gains must come from who gets the bytes. Both targets are probably still missed.
+
+- The ceiling ignores routers. Without the uplinks that cannot punch, which reach only open ports, the full `home-15gb` has 0.63 instead of 0.68, about its target.
+- Stale forwarders download 10 to 15% of all bytes.
+- A sharer's uploads count toward its value, although it would forward while stale too. Weighting them by 0.4, planning with all of the offered rates and forwarding
+  for four receivers gave 0.04, 0.008 and 0.006 more on three seeds, and 0.015 with 14 GB. That is within the noise, so it was not kept; repeat it with more seeds.
+- Real processes have a mean token lag of 2.8, and stay 0.11 below the simulation's fresh share. A factor of 4 instead of 64 for workers that depend on the operator cut the
+  simulated lag from about 1.6 to 1.2 in one run, at the same fresh share.
+
+## Joins in a lasting shortage
+
+A join needs over a hundred deltas' bytes, so by value per byte it ranked below every fresh worker and could wait indefinitely. Peers cannot promise anything, so the guarantee comes from the
+operator: a reserved rate, in order of arrival. A plain tenth of the egress can be less than the one delta per step that retention assumes, so the rate is two deltas per step.
+
+Its limit was first half of the egress. With 3.5 deltas per step for each of two processes, that gave a fresh share of 0.08, and a fifth gave 0.22. With seven it made no difference (0.497 and 0.503).
+Every "after" figure above includes the reserved rate with the first limit, and so does every "before" figure.
 
 ## Found on the way
 
 An overloaded start failed nearly every punch, and the gateway then treated the whole fleet as unable to punch for good: efficiency 0.18. Workers now try again.
 
-## Not built
+A source that dropped a file between its offer and the receiver's choice closed the link as corrupt. It now withdraws the piece.
 
-One mesh across gateway processes was not measured again; see [home-swarm.md](home-swarm.md).
+## One mesh across gateway processes
+
+Not built. The simulation was run with several trackers that divide the workers and the egress; one tracker is the best that a shared mesh could do. Single runs of `home-15gb`, seed 3, from 150 to 240 s:
+
+| Egress | 1 process | 2 | 4 |
+|---|---|---|---|
+| 500 Mbit/s | 0.538 | 0.522 | 0.230 |
+| 200 Mbit/s | 0.503 | 0.217 | 0.000, from 210 to 390 s |
+
+At 250 Mbit/s for each process, or nine deltas per step, one mesh would gain 0.02, which is within the noise. **At 4.5 deltas per step or less, the whole mesh falls behind together.** It did so before
+the changes to offers too (0.078 and 0.000 with 200 Mbit/s), and with four processes also without the joins' reserved rate. Egress and workers for each process fell together in these runs, but 200 workers gave
+both 0.522 and 0.217, so the egress matters. The likely cause, not confirmed, is that each process must seed its own copies. Try seeding ahead of all other grants before building a shared mesh.
