@@ -70,8 +70,8 @@ I considered excusing an age-out by the worker's speed or by the age of its weig
 
 ## Real processes
 
-One run with seed 2041 on three cores, void with a scheduling delay of 87 ms: efficiency 0.559, which is 79% of the ceiling and **misses** the target; step rate 0.970; longest reissue 44 s; 0.0006 throttled; no violation and no honest ban.
-Versions arrived after 6.7 s at the median. Runs of the other two seeds overloaded the machine and were stopped.
+One valid run with seed 2041 on four cores: efficiency 0.572, which is 80% of the ceiling, and step rate 0.926. Both **miss** their criteria. The longest reissue took 46 s, and under 0.001 was throttled.
+One step took 39 s. Two void runs gave 0.559 and 0.582, at step rates of 0.970 and 0.952.
 
 The model puts the cost elsewhere at 0.006 in `slow-learner`, whose lag rises from 2.62 to 2.81 with the weaker standby, and at nothing in `collusion`. It has neither workload's events or forgers.
 
@@ -80,4 +80,23 @@ The model puts the cost elsewhere at 0.006 in `slow-learner`, whose lag rises fr
 In the model, `max_audit_rate = 0.05` gives 0.619 instead of 0.589, and versions that arrive 4.5 s later give 0.562. With no audit time and no download it is 0.600, so most of the gap to the ceiling is admission itself:
 
 - The first leases go to machines of unknown speed, so the limit first rises to what slow machines need. Its queue drains in the window's first minute, when few samples start.
-- After the departure, slow machines start at the learner's rate, over a minute, and not all at once. Counting a slow session's lease as a fraction of a task would fix that, and is untried.
+- After the departure, slow machines start at the learner's rate, over a minute, and not all at once. Counting a slow session's lease as a fraction of a task gains little; see below.
+
+## A second design, not kept
+
+A lease of a session slower than the mean counts toward the limit in proportion to its speed. Mean efficiency in the model:
+
+| Workload | As built | Weighted | Twice the discount |
+|---|---|---|---|
+| `capacity-loss`, six seeds; its step rate | 0.608; 0.966 | 0.608; 0.981 | 0.616; 0.993 |
+| Timed steps, groups of 16; three seeds, as in the next three rows | 0.664 | 0.666 | 0.678 |
+| No context, 9,000 tokens | 0.304 | 0.310 | 0.306 |
+| Faster servers, timed steps of 200 to 250 | 0.302 | 0.292 | 0.275 |
+| 12,000 tokens, groups of 16 | 0.423 | 0.414 | 0.433 |
+| `slow-learner`, one seed; its lag | 0.496; 2.82 | 0.512; 3.13 | |
+
+It steadies the step rate, but gains no efficiency overall, raises the lag and needs a sum over sessions. On three seeds, against 0.610: no standby margin gave 0.601, twice the margin 0.603,
+placement by the step's phase 0.601, a pool of 48 groups 0.588, known lengths and speeds 0.611, tiny weights 0.605 and instant audits 0.635.
+
+After the departure the fleet is busy, and about 0.2 of its tokens become context. The ceiling also has foresight: before the departure, it already replaces the samples that the departure will lose.
+Without that it is 0.671, 0.705 and 0.670. Separately, 12 s for delivery and audits give 0.665, 0.690 and 0.659. The criterion is unchanged.

@@ -33,8 +33,25 @@ With a window of 360 to 600 s, and without the later split:
 A timed step began to take expiring groups once its remaining capacity was a quarter of a step plus the live samples of the oldest versions. Most of those were still being generated, so
 `reasoning` split groups from about 60% of the step on. A trainer with time to spare now reserves only 1.25 times what the last step's final part took, and does not end the step until it has taken them all.
 
-**The gain is not confirmed on real processes.** The only run had a quarter of the fleet on two cores, and was void with a scheduling delay of 180 ms. It gave 0.198 whole groups and an efficiency of 0.787, and has no counterpart
-with the earlier rules. At that size, with versions as late as they arrived there, the model gives the same context loss (0.151 against 0.156), but 0.33 whole groups before the change and 0.38 after. The difference is unexplained.
+One valid run, shortened to 660 s, gave 0.321 whole groups at an efficiency of 0.850, so **the gain is not confirmed on real processes.** Side by side on overloaded cores (void, 297 and 263 ms), this rule gave 0.311 and
+the earlier one 0.215, both at 0.828. Load lowers the share, which probably explains the 0.198 of another void run.
+
+The first version deferred for any trainer without a backlog. If a batch arrived during each seal, no claim was short, and the step ran until it was full: 16 batches instead of 10 in a test.
+Only a trainer below a third of its capacity now defers. `collusion`'s step rate was 0.940 before and 0.975 after, in void runs at different loads.
+
+## A second design, not kept
+
+Placement equalizes durations, so most groups just miss the window. Giving the longest problems to slower machines concentrates the misses, but costs efficiency, as waiting does. Means of two seeds in the model:
+
+| Placement | Whole groups | Token efficiency |
+|---|---|---|
+| As built | 0.434 | 0.879 |
+| None | 0.528 | 0.830 |
+| The longest tenth goes to the slowest machines | 0.635 | 0.833 |
+| The longest tenth, fifth or 30% goes to machines of middle speed | 0.544, 0.566, 0.493 | 0.847, 0.844, 0.856 |
+| By the step's phase too | 0.440 | 0.880 |
+| A smaller pool, so that members start closer together | 0.444 | 0.880 |
+| Known lengths and speeds, and a pool of 48 | 0.427 | 0.893 |
 
 ## Not built
 
