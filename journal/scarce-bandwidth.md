@@ -79,7 +79,7 @@ operator: a reserved rate, in order of arrival. A plain tenth of the egress can 
 Its limit was first half of the egress. With 3.5 deltas per step for each of two processes, that gave a fresh share of 0.08, and a fifth gave 0.22. With seven it made no difference (0.497 and 0.503).
 Every "after" figure above includes the reserved rate with the first limit, and so does every "before" figure.
 
-Before the last change of the uplinks' use, one valid run of the full `home-15gb` gave 0.475. With 500 machines, that mesh gave 0.497 (void, 115 ms), and the old mesh, with its own driver, 0.217 (valid).
+Before the last change of the uplinks' use, one valid run of the full `home-15gb` gave 0.475. With 500 machines and that change, the mesh gave 0.497 (void, 115 ms), and the old mesh, with its own driver, 0.217 (valid).
 
 ## Found on the way
 
