@@ -72,6 +72,8 @@ Each ran once, on a shared machine with a load average of up to 88 on 32 cores. 
 | bc1033ff, after (e) | 601 | 1, `replay` | `restore`, `from_version` | 281,313; 925 | 34; 2 | None |
 | 06437e99 | 801 | 1, `replay` | `restore`, `from_version` | 128,152; 165 | 41; 3 | None |
 | 69cef327, and (f) | 802 | 2, `episodes` | `restore`, `new_run` | 123,402; 177 | 45; 3 | None |
+| 123c8c8d | 901 | 1, `replay` | `restore`, `from_version` | 200,483; 437 | 43; 2 | None |
+| 123c8c8d | 902 | 2, `episodes` | `restore`, `new_run` | 193,237; 419 | 46; 5 | None |
 
 Reports (a) to (d) were of documented behavior, so the predicate was corrected and the same history was checked again, without a report. For (a), that covered only the checks of seals.
 

@@ -147,6 +147,8 @@ async def test_worker_that_cannot_be_dialed_uploads_over_a_reversed_connection(s
 @with_scarce_egress
 async def test_routers_are_punched_or_else_served_by_open_ports(swarm, monkeypatch):
     monkeypatch.setattr(links, "OPEN_TIMEOUT_S", prober.PROBE_TIMEOUT_S)
+    # Otherwise a version makes the outbound-only worker punchable again in one run of 16.
+    monkeypatch.setattr("rollex.weights.swarm.mesh._PUNCH_RETRY_PROBABILITY", 0)
     peers = [Peer(), OutboundOnlyPeer(), *(PunchablePeer() for _ in range(6))]
     open_port, outbound_only, *punchable = await add_fleet(swarm, peers)
     await deliver_versions(swarm, 1)
