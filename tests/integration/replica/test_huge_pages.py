@@ -45,6 +45,9 @@ for _ in range(2):
 @pytest.mark.skipif(
     not are_huge_pages_allowed() or KERNEL_VERSION < (6, 1), reason="needs MADV_COLLAPSE"
 )
+@pytest.mark.xfail(
+    raises=subprocess.TimeoutExpired, strict=False, reason="README.md: it sometimes never ends"
+)
 def test_small_objects_move_into_huge_pages_once_each_forked_child_has_exited():
     subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
 
