@@ -4,7 +4,7 @@
 
 It runs the ledger's state machine and the built-in learner in one process, with 256 samples a step
 and a lag of 1 or 2. The runs of one seed share their warm start, and all have the same token
-budget. Ratios are against the first configuration. docs/builtin-model.md has the results.
+budget. Ratios are against the first configuration. docs/reference/builtin-model.md has the results.
 """
 
 import argparse

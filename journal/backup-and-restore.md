@@ -49,7 +49,7 @@ is a ten-digit term in `rollex status`. The position now comes [from the peers](
 
 ## What the run on separate machines found
 
-docs/operations.md was followed on seven virtual machines with two cores each, while a worker trained:
+docs/reference/operations.md was followed on seven virtual machines with two cores each, while a worker trained:
 deployment, account import, a rolling restart, `ban verify`, export, a backup, destroying a ledger
 machine and replacing it under another name (18 s, with both restarts), a restore, and `recover
 --trust-disk`. The machines had no systemd, so the units were only checked with `systemd-analyze

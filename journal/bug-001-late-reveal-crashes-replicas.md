@@ -17,7 +17,7 @@ version 4, and only entries that raised behave differently.
 Catching the exception would keep a half-applied entry, which has already acknowledged the sample.
 
 **Rules versions.** Every other fix of the state machine does change how a released log replays, so envelopes gained
-`rules_version` (docs/ledger.md). The log, snapshot and wire versions rose to 5 with it: 0.5.0 ignores the new field, and
+`rules_version` (docs/internals/ledger.md). The log, snapshot and wire versions rose to 5 with it: 0.5.0 ignores the new field, and
 in a mixed cell the first upgraded node was quarantined for a different checksum.
 
 **Test.** `test_reveal_from_a_lost_lease_wins_a_task_of_a_problem_that_many_accounts_fail` in

@@ -23,7 +23,7 @@ No fix is possible. Take two histories that are equal up to backup A. In one, a 
 supersedes u. Then cell 0's machines are lost, and A is restored on new ones. The restore and the trainer have the same inputs in both, so the list is the same. The trainer chooses u
 after A was written, so no finite list has it for every choice.
 
-The omission deletes nothing by the rule of docs/training.md, which the examples follow: u never enters the restored list, so it never leaves it.
+The omission deletes nothing by the rule of docs/reference/training.md, which the examples follow: u never enters the restored list, so it never leaves it.
 A script restored A, trained on, and then restored B and resumed from u. Only a trainer that deletes every unlisted file, or that
 remembers the list across the restore, loses u.
 

@@ -34,6 +34,6 @@ has, such as `7 whatever`, is now refused.
 
 ## Tests
 
-`tests/unit/environments/test_math_equivalence.py` has over 300 model-labelled cases by kind, and reads the examples from docs/problems.md.
+`tests/unit/environments/test_math_equivalence.py` has over 300 model-labelled cases by kind, and reads the examples from docs/reference/problems.md.
 200 published GSM8K solutions score 1. With the words that follow the result in their last sentence, 111 of 115 do, against 107 before.
 The published MATH files were not available to run; the test has about 30 references in their notation.

@@ -7,7 +7,7 @@
 **Cause.** `end_run` kept the last checkpoint, and the limits were applied only when a run reached
 `keep_checkpoint_every_versions`.
 
-**Fix.** Creating a run releases the earlier runs' checkpoints, as docs/operations.md says. The limits apply at every
+**Fix.** Creating a run releases the earlier runs' checkpoints, as docs/reference/operations.md says. The limits apply at every
 publication and session, which also frees what 0.5.0 has accumulated. `end_run` applies none, since the last checkpoint
 must stay until the next run exists.
 

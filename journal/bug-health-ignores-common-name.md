@@ -9,6 +9,6 @@
 **Fix.** Without those, it takes the common name, as OpenSSL does. The first fix missed a certificate whose only alternative name is an email address or a URI,
 which another independent model tester found (`test_health_check_expects_the_common_name_if_no_alternative_name_is_a_host`).
 
-**Also found.** A relay reads its own certificate only at its start. No document promised otherwise, and docs/weights.md now says so.
+**Also found.** A relay reads its own certificate only at its start. No document promised otherwise, and docs/internals/weights.md now says so.
 
 **Test.** `test_health_check_on_loopback_expects_the_name_of_its_own_host`.

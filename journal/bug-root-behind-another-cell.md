@@ -13,7 +13,7 @@ gives one of its versions another weights hash, which covers a root that overtoo
 `rollex run new --from-version`, whose epoch now exceeds every cell's reported one.
 
 A later run of that remedy on real processes found two more faults. `backup create` succeeded, so the timer would replace a good backup with one whose cells
-disagreed; it now refuses. `export` gave the lost steps with only cell 1's samples; it now says so. docs/cells.md lists what each way on loses.
+disagreed; it now refuses. `export` gave the lost steps with only cell 1's samples; it now says so. docs/reference/cells.md lists what each way on loses.
 
 **Rejected.** Resuming the same run. The cell cannot undo its steps, because it has deleted their payloads, and workers have seen the lost versions.
 

@@ -5,7 +5,7 @@ wrong without VNNI, and its portable product audited more slowly than float32. T
 
 **Method.** Four virtual cores of an Emerald Rapids Xeon, on a machine whose other 28 were overloaded. The same code varied by up to a half from
 minute to minute, so variants alternated step by step in one process. Compare figures only within a row. They are medians in milliseconds, on seeded weights.
-"Decode 32" is one step of 32 sequences at position 150, and "prefill" one of 256 rows. [docs/engine.md](../docs/engine.md#the-cpu-backend) has the end-to-end figures.
+"Decode 32" is one step of 32 sequences at position 150, and "prefill" one of 256 rows. [docs/reference/engine.md](../docs/reference/engine.md#the-cpu-backend) has the end-to-end figures.
 
 ## llvmlite without Numba
 

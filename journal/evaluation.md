@@ -19,7 +19,7 @@ A published avg@k or pass@k needs every problem exactly N times, on one version,
 
 ## Cost
 
-The operator decodes every token. By calculation from [the engine's figures](../docs/engine.md), 30 problems with 32 samples of 8,000 tokens are 7.7 million tokens. At the 84 tokens/s of a 7B shape on
+The operator decodes every token. By calculation from [the engine's figures](../docs/reference/engine.md), 30 problems with 32 samples of 8,000 tokens are 7.7 million tokens. At the 84 tokens/s of a 7B shape on
 4 CPU cores, with short contexts, that is over 25 hours. Such an evaluation needs a GPU, on which this command has not run. Splitting one evaluation among machines is not built; seeds depend only on a sample's indexes, so it would need no ledger rule.
 
 ## Smaller decisions

@@ -19,7 +19,7 @@ The noise comes from BLAKE3 and not from a library's generator, whose stream may
 ## Margins
 
 The largest error per sample, in nats, for 16 samples of up to 128 tokens per variant. The full table
-is in docs/training.md.
+is in docs/reference/training.md.
 
 | Variant | Range |
 |---|---|

@@ -8,7 +8,7 @@ samples trained on for 20 honest ones, and repeated that under a new key. The sa
 ## The rate
 
 A sample is now re-executed at the rate c / (c + n), where n is the identity's delivered work. The
-[threat model](../docs/threat-model.md#the-bound-on-forgeries) proves a bound of 1 / (c - 1) forged samples per honest one. 12 is the
+[threat model](../docs/reference/threat-model.md#the-bound-on-forgeries) proves a bound of 1 / (c - 1) forged samples per honest one. 12 is the
 smallest c that is below 0.1. The best strategy in `rollex bench forgery` gets 0.095 ± 0.003, against a bound of 0.091.
 
 - **Credit counts tokens too.** With samples alone, a forger earns credit with short samples and spends it on long ones.

@@ -12,7 +12,7 @@ The sections up to "Not checked here" are about 0.1.0. [The check of 0.2.0](#the
 
 - **Deployment.** `rollex init` for eight loopback hosts with TLS; then three replicas, three stores,
   two gateways and two verifiers as real processes. K is 3, and the policy is `synthetic`.
-- **Workers** were written from `docs/protocol.md`, which needed no correction. Fourteen honest ones
+- **Workers** were written from `docs/reference/protocol.md`, which needed no correction. Fourteen honest ones
   have slots in proportion to 1/rank. They reconnect at random, reveal late, retry old acknowledged
   samples and try to substitute payloads. Two forgers return under a new key after each ban.
 - **The trainer** uses `LearnerClient`. Its weights are a hash chain over every trained payload and
@@ -162,7 +162,7 @@ machine. So an independent check was written again, with a new client, injector 
 
 - **Deployment.** `rollex init` with TLS on one 8-core AMD EPYC virtual machine, and a proxy on every
   link to the ledger. 40,000 imported accounts, and more during the run, make snapshots of up to 31 MiB.
-- **Clients.** 46 workers written from `docs/protocol.md`, of which four forge and two are banned by the
+- **Clients.** 46 workers written from `docs/reference/protocol.md`, of which four forge and two are banned by the
   operator; two shipped workers; a `LearnerClient` trainer whose weights are a hash chain; admin reads.
 - **Faults.** Kills, pauses, one-way and two-way partitions, lost markers, and empty, old or corrupt
   disks. SIGKILL or SIGSTOP of a replica, its applier or the forked encoder alone, also during a fork or
@@ -182,7 +182,7 @@ machine. So an independent check was written again, with a new client, injector 
 |---|---|
 | With `PYTHONUNBUFFERED=1`, `--json` output into a pipe was cut at 64 KiB, with exit code 0, in 15 of 17 tries | d1888d1; then 0 of 25, 10 of them above 64 KiB |
 | A node that was upgraded alone reported only "no leader", and other roles spoke of a nonce | d1888d1. Its store still logs nothing, and `rollex status` of a mixed cluster gives only the error |
-| `docs/protocol.md` did not say that a refusal can precede the challenge | The page says so |
+| `docs/reference/protocol.md` did not say that a refusal can precede the challenge | The page says so |
 | A record that was read as `expired` changed afterwards | 63d9d03 |
 
 The last came from the fix of another bug. fad659e showed a stale sample as expired before a tick had
@@ -256,7 +256,7 @@ vote, the stores' writes, the leader's pacing and gateway admission changed. The
   which drops unsynced data and metadata. Disks are also frozen, full, failing with EIO, old, empty, torn or
   corrupt. Partitions drop packets one way or both. Roles and appliers are killed and paused, and 800 workers
   connect at once. Two of the ten scenarios draw up to six overlapping faults.
-- **Clients.** 64 workers written from `docs/protocol.md`, some forging and some sharing their account; the
+- **Clients.** 64 workers written from `docs/reference/protocol.md`, some forging and some sharing their account; the
   shipped workers of all three versions; and the shipped verifiers, whose verdicts are now recorded.
 - **The trainer** delays, reorders and repeats the parts of claims and seals. It stops at eight points, most
   often between two parts of a seal. Then come a ban, a kill, a successor, a failover, a power loss, a
@@ -446,7 +446,7 @@ process outlive a restore. The check was written again, with 21 scenarios.
 
 - **Deployment.** Real processes on loopback, from `rollex init`. Each ledger node has its own ext4, and a
   power loss is `EXT4_IOC_SHUTDOWN`. TLS is off, so that a proxy on each link can select a command.
-- **Clients.** Twelve honest workers and two forgers from `docs/protocol.md`, a trainer on `LearnerClient`, and a
+- **Clients.** Twelve honest workers and two forgers from `docs/reference/protocol.md`, a trainer on `LearnerClient`, and a
   policy and an environment that record each check inside the shipped verifiers.
 - **Delayed commands.** The proxy holds a connection's bytes from one command on, and later delivers them and
   waits for the reply. Meanwhile the sender retries, or it dies and another process repeats the request. In the
@@ -585,7 +585,7 @@ The previous harness was lost, and about 70 commits had landed since its last ru
 - **Deployment.** Real processes from `rollex init`, with TLS. Each host has a network namespace, and a partition drops packets.
   Each ledger node has its own ext4, and a power loss is `EXT4_IOC_SHUTDOWN`. There is no proxy, so unlike the earlier checks it cannot
   delay one chosen command. It also restores no backup.
-- **Clients.** About 17 honest workers and four forgers at a time, with seven kinds of forgery, all speaking `docs/protocol.md`. A trainer of
+- **Clients.** About 17 honest workers and four forgers at a time, with seven kinds of forgery, all speaking `docs/reference/protocol.md`. A trainer of
   one to three ranks, whose weights are a hash chain over each sample's bytes, target count, reward and advantage. The admin CLI, and a reader
   that uses the calls behind `sample show` and `ban list`. A policy and an environment record each check inside the shipped verifiers.
 - **Audit draws.** Spare audits would hide a missing draw from a test of rates. So the trainer records the audit key that it creates, and

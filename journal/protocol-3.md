@@ -4,7 +4,7 @@
 
 Every incompatible change of the protocol makes thousands of volunteers reinstall. Token reservations needed one. Five more features were
 planned that touch the same messages: an exact int8 engine, tool use, leases and commitments handled by gateways, worker capabilities and release
-notices. Version 3 had to leave room for them without containing stubs. Only what [docs/protocol.md](../docs/protocol.md) describes is built.
+notices. Version 3 had to leave room for them without containing stubs. Only what [docs/reference/protocol.md](../docs/reference/protocol.md) describes is built.
 
 ## The rules that leave room
 
@@ -55,7 +55,7 @@ reservations stay irrevocable. The worker sees the same messages, and a leader e
 
 ## What the format still lacks
 
-A second worker, written from docs/protocol.md alone, and a reading of the planned features found these gaps. Each fits in appended fields, but a
+A second worker, written from docs/reference/protocol.md alone, and a reading of the planned features found these gaps. Each fits in appended fields, but a
 worker of 0.7.0 must already understand them, so they belong before its release.
 
 | Feature | Gap |

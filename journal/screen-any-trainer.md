@@ -4,7 +4,7 @@
 
 Only the built-in learner called the [screen](seeded-screen.md). Another trainer had to supply noise and log-probabilities for the
 whole vocabulary in NumPy, `top_p` was ignored, and every constant was fitted to an exact toy model.
-[docs/screen.md](../docs/screen.md) has the method and the final figures. Percentages here are of samples flagged, at lags 0 to 4.
+[docs/reference/screen.md](../docs/reference/screen.md) has the method and the final figures. Percentages here are of samples flagged, at lags 0 to 4.
 
 ## Where the forward pass goes
 

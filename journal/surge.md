@@ -13,7 +13,7 @@ the fleet's truth at once; it now takes 15 minutes on one 32 GB machine.
 
 A tenth of `surge` passed at `ba546e2`: token efficiency 0.954, mean lag 1.43, step rate 0.960, acknowledgement p99 109 ms.
 A third, in two cells, has the full run's load on each cell. It served for the outages in
-[the performance page](../docs/performance.md#outages-of-a-cell). Appliers were 60 to 76% busy at 3,100 samples/s, which is about
+[the performance page](../docs/reference/performance.md#outages-of-a-cell). Appliers were 60 to 76% busy at 3,100 samples/s, which is about
 200 µs a sample.
 
 After its 60 s outage a cell needed about 50 s to return to its full rate: 14 s for its stores to verify their blobs, and then

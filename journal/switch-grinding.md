@@ -7,7 +7,7 @@ report where they switched. A worker can lie about that, or try several position
 
 ## Measurement
 
-`rollex bench forgery --experiment segments`, three seeds. [The threat model](../docs/threat-model.md#segments) has the table.
+`rollex bench forgery --experiment segments`, three seeds. [The threat model](../docs/reference/threat-model.md#segments) has the table.
 
 - A lie is an ordinary forgery, and all 48 liars were banned. Each first got 9.4 samples trained on, about what a uniform 8%
   draw allows other forgers. So the screen does little against weights that are only a version or two older than claimed.

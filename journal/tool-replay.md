@@ -3,7 +3,7 @@
 ## Problem
 
 A token audit recomputes the model's choices given the context. A worker that puts the answer into a tool's output, and continues honestly from it, passes that audit.
-`test_continued_false_output_passes_the_audit_and_fails_the_rescore` shows both results. The rules that were built are in [docs/tools.md](../docs/tools.md).
+`test_continued_false_output_passes_the_audit_and_fails_the_rescore` shows both results. The rules that were built are in [docs/reference/tools.md](../docs/reference/tools.md).
 
 ## Decisions
 

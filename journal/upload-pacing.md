@@ -41,7 +41,7 @@ empty. In a fluid model with 250 ms of feedback delay, an acceleration of 1.0 os
 the target.
 
 The price is slow recovery: in the 15 s after the owner's upload ends, peers get half of the link.
-docs/performance.md has the final figures.
+docs/reference/performance.md has the final figures.
 
 ## Limits
 

@@ -61,7 +61,7 @@ Every run had at most four cores of a busy host and is **void** by its schedulin
 - `collusion` has no valid run yet. At an eighth of its size, df0f6b27 and the new pools ran side by side on the same two cores. They gave 0.434 and 0.400 at scheduling delays of 857 and 1,099 ms,
   and 0.718 and 0.749 at 324 and 319 ms (seed 1). So the 0.385 of an earlier run at 807 ms follows from its load. The step rate fell from 0.97 to 0.92 in both pairs, which span the changes of admission too. `surge` was not run.
 
-On eight quiet cores, one valid run of the full `influx` gave 0.720, which is 93% of its ceiling; [performance.md](../docs/performance.md#workloads) has the later runs.
+On eight quiet cores, one valid run of the full `influx` gave 0.720, which is 93% of its ceiling; [performance.md](../docs/reference/performance.md#workloads) has the later runs.
 
 ## Two kinds under one host name
 

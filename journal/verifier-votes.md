@@ -12,7 +12,7 @@ a design review measured 26.2 against 20.7. Re-executing the waiting samples fix
 
 ## Decision
 
-The fault model is in docs/guarantees.md and the rules are in docs/architecture.md. The review enumerated the histories of one check, with one arbitrary host:
+The fault model is in docs/reference/guarantees.md and the rules are in docs/internals/architecture.md. The review enumerated the histories of one check, with one arbitrary host:
 
 | Variant | Honest worker banned | Wrong reward without a matching false claim |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""R19: recomputes the baselines and advantages of docs/training.md. It imports nothing from rollex.
+"""R19: recomputes the baselines and advantages of training.md. It imports nothing from rollex.
 
 Rewards are 0 or 1, so a set of them is a pair of counts: (all rewards, rewards of 1).
 """

@@ -2,7 +2,7 @@
 
 A history is a list of events with `kind` and `time` (CLOCK_MONOTONIC). An event with `invoked_at`
 is a call that took effect between `invoked_at` and `time`. Violations are keyed by the predicates
-of docs/guarantees.md or by the IDs of the promise list.
+of docs/reference/guarantees.md or by the IDs of the promise list.
 """
 
 import json
@@ -344,7 +344,7 @@ class History:
         )
 
     def list_possible_suspensions(self, cell_index):
-        """Return the intervals in which docs/cells.md lets a move to `cell_index` be suspended."""
+        """Return the intervals in which cells.md lets a move to `cell_index` be suspended."""
         reports = [event for event in self.events["cell_report"] if event["cell"] == cell_index]
         publications = [e for e in self.events["publish_returned"] if not e["is_replay"]]
         intervals = list_silences(reports, CELL_TIMEOUT_S)
@@ -1299,7 +1299,7 @@ class Run:
                 self.report_violation("P3a", f"the version decreased on one connection: {event}")
             if connection not in connection_versions and event["name"] in worker_versions:
                 self.counts["reconnections"] += 1
-                # docs/protocol.md tells a worker to ignore these; see `check_observations`.
+                # protocol.md tells a worker to ignore these; see `check_observations`.
                 self.counts["reconnections_to_older_version"] += (
                     version < worker_versions[event["name"]]
                 )

@@ -1,4 +1,4 @@
-"""Random faults, operator commands and churn. All stay within docs/guarantees.md's assumptions."""
+"""Random faults, operator commands and churn. All stay within guarantees.md's assumptions."""
 
 import asyncio
 import contextlib

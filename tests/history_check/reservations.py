@@ -1,4 +1,4 @@
-"""Checks the reservations of docs/protocol.md in one run. It imports nothing from rollex."""
+"""Checks the reservations of protocol.md in one run. It imports nothing from rollex."""
 
 from collections import defaultdict
 from functools import lru_cache

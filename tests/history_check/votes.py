@@ -1,4 +1,4 @@
-"""Checks the votes of docs/architecture.md in one run. It imports nothing from rollex."""
+"""Checks the votes of docs/internals/architecture.md in one run. It imports nothing from rollex."""
 
 import math
 from collections import Counter, defaultdict

@@ -1,4 +1,4 @@
-"""A worker that follows docs/protocol.md, version 3. It imports nothing from rollex."""
+"""A worker that follows docs/reference/protocol.md, version 3. It imports nothing from rollex."""
 
 import asyncio
 import base64

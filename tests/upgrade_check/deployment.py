@@ -1,4 +1,4 @@
-"""The multi-host TLS deployment of docs/operations.md, as processes on loopback addresses."""
+"""The multi-host TLS deployment of operations.md, as processes on loopback addresses."""
 
 import contextlib
 import hashlib

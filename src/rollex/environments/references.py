@@ -1,4 +1,4 @@
-"""References that are too large to keep in a list of problems: docs/problems.md.
+"""References that are too large to keep in a list of problems: docs/reference/problems.md.
 
 Such a reference is compressed into a separate file, and its problem has the location instead. Only
 the process that scores a completion decodes it.

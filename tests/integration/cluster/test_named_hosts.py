@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, with loopback addresses as the machines."""
+"""The procedures of docs/reference/operations.md, with loopback addresses as the machines."""
 
 import asyncio
 import json

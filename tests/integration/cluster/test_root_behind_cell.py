@@ -1,4 +1,4 @@
-"""Admin commands after one of two cells has lost data. See docs/cells.md."""
+"""Admin commands after one of two cells has lost data. See docs/reference/cells.md."""
 
 import json
 import shutil

@@ -142,7 +142,7 @@ async def test_node_that_missed_the_barrier_recovers_with_its_own_store(director
 
 
 def test_documents_name_the_commit_of_the_barrier_release():
-    for name in ("CHANGELOG.md", "docs/operations.md"):
+    for name in ("CHANGELOG.md", "docs/reference/operations.md"):
         assert BARRIER_COMMIT in (Path(__file__).parents[3] / name).read_text(encoding="utf-8")
 
 

@@ -1,4 +1,4 @@
-"""The worker protocol against a real gateway, with a client that follows docs/protocol.md."""
+"""The worker protocol against a real gateway, with a client that follows protocol.md."""
 
 import asyncio
 import base64

@@ -1,4 +1,4 @@
-"""Follows docs/operations.md under load and with TLS, and checks the history by itself.
+"""Follows docs/reference/operations.md under load and with TLS, and checks the history by itself.
 
 With a node of cell 0 down: `cell add`, moves, a leader's crash, and `ledger replace`. Then a backup
 from before `cell add` is restored. Hosts are loopback addresses. It has shown no bug.

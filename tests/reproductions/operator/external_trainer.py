@@ -1,4 +1,4 @@
-"""A trainer that stores its checkpoints itself, and deletes them as docs/training.md says.
+"""A trainer that stores its checkpoints itself, and deletes them as training.md says.
 
 The arguments are the configuration's path and the last version to publish. It prints the
 needed checkpoints at the end.

@@ -1,4 +1,4 @@
-"""The `mv` of docs/operations.md leaves ledger-10 and ledger-11, so cell 3 is not restored.
+"""The `mv` of operations.md leaves ledger-10 and ledger-11, so cell 3 is not restored.
 
 --control moves `ledger-*`, whatever the page in the working directory says.
 """
@@ -23,7 +23,7 @@ def has_bug(scenario, is_control):
     scenario.run_command("backup", "create", "backup.tar", host=scenario.ledger_hosts[0])
     scenario.train_until_version(4)
     scenario.kill_servers()
-    text = Path("docs/operations.md").read_text(encoding="utf-8")
+    text = Path("docs/reference/operations.md").read_text(encoding="utf-8")
     [command] = re.findall(r"^mv /var/lib/rollex/ledger.*", text, re.MULTILINE)
     command = "mv ledger-* discarded" if is_control else command.replace("/var/lib/rollex", ".")
     for host in scenario.ledger_hosts:

@@ -1,7 +1,7 @@
 """Runs an unmodified rollex cluster as separate processes on loopback.
 
 Replicas, stores, the gateway and the verifier are `rollex` commands. The trainer is `trainer.py`,
-which uses the documented `LearnerClient`. Workers speak docs/protocol.md to the gateway.
+which uses the documented `LearnerClient`. Workers speak docs/reference/protocol.md to the gateway.
 """
 
 import asyncio

@@ -181,6 +181,8 @@ def test_any_value_gives_a_configuration_or_a_typed_error(overrides):
 
 
 def test_every_key_is_documented():
-    text = (Path(__file__).parents[3] / "docs" / "configuration.md").read_text(encoding="utf-8")
+    text = (Path(__file__).parents[3] / "docs/reference/configuration.md").read_text(
+        encoding="utf-8"
+    )
     names = {key.rpartition(".")[2] for key in list_dotted_keys(Config)}
     assert [name for name in names if not re.search(rf"`[^`]*\b{name}\b[^`]*`", text)] == []

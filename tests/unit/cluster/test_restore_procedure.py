@@ -1,4 +1,4 @@
-"""The `mv` command of the restore procedure in docs/operations.md."""
+"""The `mv` command of the restore procedure in docs/reference/operations.md."""
 
 import re
 import subprocess
@@ -10,7 +10,7 @@ from rollex.protocol.cells import MAX_CELL_COUNT
 
 
 def test_command_moves_the_directory_of_any_node_at_every_restore(tmp_path):
-    text = (Path(__file__).parents[3] / "docs" / "operations.md").read_text(encoding="utf-8")
+    text = (Path(__file__).parents[3] / "docs/reference/operations.md").read_text(encoding="utf-8")
     [command] = re.findall(rf"^mv {HOST_DATA_DIRECTORY}/ledger.*", text, re.MULTILINE)
     config = create_local_cluster(tmp_path)
     last_index = MAX_CELL_COUNT * LEDGER_NODE_COUNT - 1

@@ -1,4 +1,4 @@
-"""The contract of `math` in docs/problems.md, rule by rule. The cases are model-labelled."""
+"""The contract of `math` in problems.md, rule by rule. The cases are model-labelled."""
 
 import asyncio
 import itertools

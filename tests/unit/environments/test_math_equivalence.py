@@ -261,7 +261,7 @@ def list_cases():
 
 
 def list_documented_examples():
-    page = (Path(__file__).parents[3] / "docs" / "problems.md").read_text(encoding="utf-8")
+    page = (Path(__file__).parents[3] / "docs/reference/problems.md").read_text(encoding="utf-8")
     table = page.partition("| Reference | Correct | Wrong |\n|---|---|---|\n")[2].split("\n\n")[0]
     for row in table.splitlines():
         [reference], correct, wrong = (re.findall("`(.+?)`", cell) for cell in row.split("|")[1:4])

@@ -12,7 +12,7 @@ ALL_SEEDS = build_position_seeds(TASK_SEED, NOISE_KEY)
 
 
 def list_path_keys(position):
-    """Follow docs/protocol.md from the root to the leaf."""
+    """Follow docs/reference/protocol.md from the root to the leaf."""
     keys = [NOISE_KEY]
     for index in (position // 4096, position // 64 % 64, position % 64):
         data = b"rollex/1/seeds\0" + TASK_SEED.to_bytes(8, "little") + keys[-1]

@@ -1,4 +1,4 @@
-"""Commitments and signatures follow the byte layouts of docs/protocol.md."""
+"""Commitments and signatures follow the byte layouts of docs/reference/protocol.md."""
 
 import pytest
 from blake3 import blake3

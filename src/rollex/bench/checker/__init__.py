@@ -1,4 +1,4 @@
-"""Judges a history against the predicates of docs/guarantees.md.
+"""Judges a history against the predicates of docs/reference/guarantees.md.
 
 It reads only what clients sent and received, and imports nothing of the state machine.
 """

@@ -1,4 +1,4 @@
-"""The benchmark's learner: the loop of docs/training.md, which sleeps instead of training."""
+"""The benchmark's learner: the loop of training.md, which sleeps instead of training."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""The benchmark's learner: the loop of docs/training.md, with no time spent on training."""
+"""The benchmark's learner: the loop of training.md, with no time spent on training."""
 
 from pathlib import Path
 

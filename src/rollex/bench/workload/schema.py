@@ -1,4 +1,4 @@
-"""The tables of a workload file. docs/workloads.md gives the meaning of every key."""
+"""The tables of a workload file. docs/reference/workloads.md gives the meaning of every key."""
 
 import math
 from enum import StrEnum

@@ -84,7 +84,7 @@ def read_credential(directory: Path, credential: Credential) -> bytes:
     except OSError as error:
         raise ConfigError(
             f"cannot read credential {directory / credential}: {error.strerror}; "
-            "docs/operations.md lists which machines hold it"
+            "docs/reference/operations.md lists which machines hold it"
         ) from error
 
 

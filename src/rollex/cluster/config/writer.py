@@ -16,7 +16,7 @@ from rollex.protocol.errors import ConfigError
 from rollex.storage.atomic_files import write_atomically
 
 _TEMPLATE = """\
-# rollex configuration. docs/configuration.md lists every key and its default.
+# rollex configuration. docs/reference/configuration.md lists every key and its default.
 format = 1
 data_directory = "data"
 credentials_directory = "credentials"

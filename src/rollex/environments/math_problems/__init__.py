@@ -1,4 +1,4 @@
-"""Problems with one final answer. docs/problems.md states the contract of their scorer.
+"""Problems with one final answer. docs/reference/problems.md states the contract of their scorer.
 
 `extraction` finds a completion's answer, `references` types a row's, and `comparison` compares
 them. Only `parser` and `expressions` import SymPy.

@@ -1,4 +1,4 @@
-"""TRL's `GRPOTrainer` as the learner. See docs/trl.md."""
+"""TRL's `GRPOTrainer` as the learner. See docs/reference/trl.md."""
 
 from rollex.integrations.trl.config import create_grpo_config
 from rollex.integrations.trl.trainer import RollexGRPOTrainer

@@ -1,4 +1,4 @@
-"""A bit-exact int8 language model as a `Policy`: docs/engine.md."""
+"""A bit-exact int8 language model as a `Policy`: docs/reference/engine.md."""
 
 from rollex.policies.int8.policy import Int8Policy
 

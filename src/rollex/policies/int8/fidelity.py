@@ -12,7 +12,7 @@ from rollex.policies.int8.sampling import create_draws
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.run import SamplingParameters
 
-# Eight to ten times SmolLM2's: docs/engine.md.
+# Eight to ten times SmolLM2's: docs/reference/engine.md.
 MAX_DIVERGENCE = 0.025
 PROBE_PROMPTS = (
     "A tank holds 240 liters and loses 15 liters an hour. When is it a quarter full? Explain.",

@@ -83,7 +83,7 @@ def end_undecided_check(
     """Drop the sample. If the check could have banned, take the stake and re-execute the rest.
 
     A forger can bring about most causes, so none is cheaper than another (step 3 of the proof in
-    docs/threat-model.md).
+    docs/reference/threat-model.md).
     """
     checks = state.verification.get_checks(is_audit)
     check = checks[sample_id]

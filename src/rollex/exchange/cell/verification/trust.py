@@ -2,7 +2,7 @@
 
 With scale c and credit n, a sample is re-executed with probability c / (c + n). Whatever a forger
 does, it then expects at most one forged sample to pass per c - 1 honest ones. Credit is counted in
-samples and in tokens, so the bound holds for both (proof: docs/threat-model.md).
+samples and in tokens, so the bound holds for both (proof: docs/reference/threat-model.md).
 
 A sample earns credit when it is acknowledged, before its own checks end. That is safe because no
 later sample of the worker is verified until those checks have ended, and an audit that does not

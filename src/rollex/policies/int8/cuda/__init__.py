@@ -1,4 +1,4 @@
-"""The backend for NVIDIA GPUs, in Triton: docs/engine.md. It needs the extra `cuda`."""
+"""The backend for NVIDIA GPUs, in Triton: docs/reference/engine.md. It needs the extra `cuda`."""
 
 from rollex.protocol.errors import ConfigError
 
