@@ -312,4 +312,4 @@ def run_learner_process(config: Config) -> None:
 
 
 def _get_listen_address(config: Config, own_address: str) -> str:
-    return format_address(config.listen_host, parse_address(own_address)[1])
+    return format_address(config.listen_host or "::", parse_address(own_address)[1])

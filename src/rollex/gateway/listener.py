@@ -21,9 +21,9 @@ from rollex.gateway import metrics
 from rollex.gateway.anonymous import AnonymousConnection, AnonymousConnections
 from rollex.gateway.fair_queue import FairQueue, compute_source
 from rollex.gateway.tls import TlsConnection
-from rollex.protocol.errors import RollexError
 from rollex.runtime import run_with_restarts
 from rollex.transport.http import LISTEN_BACKLOG, open_app_runner
+from rollex.transport.listeners import create_listeners
 
 logger = logging.getLogger(__name__)
 
@@ -67,20 +67,9 @@ async def serve_with_accept_queue(
     """Serve `app` behind a `ConnectionQueue`, and yield its port."""
     anonymous_connections = app[_ANONYMOUS_CONNECTIONS] = AnonymousConnections()
     async with open_app_runner(app) as runner, contextlib.AsyncExitStack() as stack:
-        try:
-            addresses = socket.getaddrinfo(
-                host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
-            )
-            listeners = [
-                stack.enter_context(
-                    socket.create_server(
-                        address, family=family, backlog=LISTEN_BACKLOG, reuse_port=reuse_port
-                    )
-                )
-                for family, *_, address in dict.fromkeys(addresses)
-            ]
-        except OSError as error:
-            raise RollexError(f"cannot listen on {host}:{port}: {error}") from error
+        listeners = create_listeners(host, port, LISTEN_BACKLOG, reuse_port=reuse_port)
+        for listener in listeners:
+            stack.enter_context(listener)
         assert runner.server is not None
         create_protocol: Callable[[], asyncio.BaseProtocol] = runner.server
         if ssl_context is not None:

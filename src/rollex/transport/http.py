@@ -11,8 +11,9 @@ import aiohttp
 from aiohttp import web
 from yarl import URL
 
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.errors import UnavailableError
 from rollex.protocol.messages import PROTOCOL_VERSION
+from rollex.transport.listeners import create_listeners
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 60.0
@@ -41,15 +42,13 @@ async def open_app_runner(app: web.Application) -> AsyncIterator[web.AppRunner]:
 
 @contextlib.asynccontextmanager
 async def serve_http(
-    app: web.Application, host: str | None, port: int, ssl_context: SSLContext | None = None
+    app: web.Application, host: str, port: int, ssl_context: SSLContext | None = None
 ) -> AsyncIterator[int]:
     """Serve `app` and yield its port."""
     async with open_app_runner(app) as runner:
-        site = web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
-        try:
+        for listener in create_listeners(host, port, LISTEN_BACKLOG):
+            site = web.SockSite(runner, listener, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
             await site.start()
-        except OSError as error:
-            raise RollexError(f"cannot listen on {host or '*'}:{port}: {error}") from error
         yield int(runner.addresses[0][1])
 
 

@@ -11,11 +11,12 @@ from typing import cast
 
 import msgspec
 
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.roles import Role, check_role
 from rollex.transport.addresses import format_address, parse_address
 from rollex.transport.connection import HANDSHAKE_TIMEOUT_S, Connection
 from rollex.transport.frames import Buffer, Frame, FrameKind, encode_refusal
+from rollex.transport.listeners import create_listeners
 from rollex.transport.security import Security
 
 MAX_REQUESTS_PER_CONNECTION = 65_536
@@ -197,32 +198,30 @@ class RpcServer:
         self.on_progress = on_progress
         self.connections: set[ServerConnection] = set()
         self.is_closed = False
-        self._listener: asyncio.Server | None = None
+        self._servers: list[asyncio.Server] = []
         self._secret_timer: asyncio.TimerHandle | None = None
 
     async def listen(self, address: str) -> str:
         """Start accepting connections. Return the address with the port that was bound."""
         host, port = parse_address(address)
         context = self.security.server_context
-        try:
-            self._listener = await asyncio.get_running_loop().create_server(
+        for listener in create_listeners(host, port, LISTEN_BACKLOG):
+            server = await asyncio.get_running_loop().create_server(
                 lambda: ServerConnection(self),
-                host,
-                port,
+                sock=listener,
                 ssl=context,
                 ssl_handshake_timeout=None if context is None else HANDSHAKE_TIMEOUT_S,
                 backlog=LISTEN_BACKLOG,
             )
-        except OSError as error:
-            raise RollexError(f"cannot listen on {address}: {error}") from error
+            self._servers.append(server)
         self._drop_retired_connections()
-        return format_address(host, self._listener.sockets[0].getsockname()[1])
+        return format_address(host, self._servers[0].sockets[0].getsockname()[1])
 
     def close(self) -> None:
         """Stop listening and drop every connection."""
         self.is_closed = True
-        if self._listener is not None:
-            self._listener.close()
+        for server in self._servers:
+            server.close()
         if self._secret_timer is not None:
             self._secret_timer.cancel()
         for connection in list(self.connections):
