@@ -126,7 +126,7 @@ class Simulation(Harness):
             self.serve_demands()
 
     def take_samples(self, count, scope):
-        while count := min(count, self.batch_size - sum(self.state.step.lag_counts)):
+        while count := min(count, self.batch_size - sum(self.state.batches.step.lag_counts)):
             command = self.create_claim(min(count, MAX_SAMPLES_PER_COMMAND))
             command.min_count = command.max_count if self.options.fixed_batch else 0
             command.scope = scope
@@ -160,7 +160,8 @@ class Simulation(Harness):
         part_count = 25 if self.options.claim_mode == "streaming" else 0
         for part in range(part_count):
             capacity = min(
-                self.batch_size * (part + 1) // part_count - sum(self.state.step.lag_counts),
+                self.batch_size * (part + 1) // part_count
+                - sum(self.state.batches.step.lag_counts),
                 self.batch_size // part_count + self.options.group_size,
             )
             expiring_count = self.get_supply().expiring_count
@@ -172,7 +173,7 @@ class Simulation(Harness):
             while self.get_supply().ready_count < self.settings.min_batch_samples:
                 self.run_fleet(TICK_MS)
             self.take_samples(self.batch_size, scope)
-        while sum(self.state.step.lag_counts) < self.settings.min_batch_samples:
+        while sum(self.state.batches.step.lag_counts) < self.settings.min_batch_samples:
             self.run_fleet(TICK_MS)
             self.take_samples(self.batch_size, ClaimScope.COMPLETE)
         wait_ms = self.time_ms - started_at_ms
@@ -193,7 +194,7 @@ class Simulation(Harness):
         for _ in range(step_count):
             self.run_step()
         lost_count += self.count_lost_tokens()
-        steps = self.state.step_summaries[-step_count:]
+        steps = self.state.batches.step_summaries[-step_count:]
         count, token_count = (
             sum(sum(s.lag_counts) for s in steps),
             sum(s.token_count for s in steps),

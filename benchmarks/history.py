@@ -84,7 +84,7 @@ class SyntheticRun:
         state.workers[0] = Worker(0, b"", "", "", 0, 0, consumed_count=SAMPLE_COUNT // WORKER_COUNT)
         self._page_indexes = {hashlib.sha256(b"%d" % n).digest(): n for n in range(PAGE_COUNT)}
         for digest, page_index in self._page_indexes.items():
-            state.archived_pages[page_index] = digest
+            state.retention.archived_pages[page_index] = digest
             state.blobs.keep_forever(digest, 100_000)
 
     async def query(self, query: Query[Any], **_options: object) -> Any:

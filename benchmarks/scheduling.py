@@ -19,7 +19,7 @@ from rollex.bench.workload.adversaries import AdversaryKind
 from rollex.bench.workload.fleet import draw_fleet
 from rollex.bench.workload.loading import load_workload
 from rollex.bench.workload.sample_model import SampleModel, build_run_settings
-from rollex.exchange.cell.tasks import iterate_waiting_groups
+from rollex.exchange.cell.scheduling.tasks import iterate_waiting_groups
 from rollex.protocol.commands import ClaimScope
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S, MAX_SAMPLES_PER_COMMAND
@@ -339,7 +339,7 @@ class Simulation(Harness):
             if m.is_honest
         )
         closed_ids = self.departure_times_s.keys() - {
-            key for group in self.state.groups.values() for key in group.open_task_ids
+            key for group in self.state.scheduling.groups.values() for key in group.open_task_ids
         }
         self.reissue_times_s += [
             self.time_s - time_s

@@ -663,7 +663,7 @@ class History:
             *(q.LocateAccount(name) for name in list(cell.accounts)[-3:]),
             q.CountReadySamples(self.epoch, 1, self.draw_bool(0.5)),
             q.GetEvidenceRoute(1, 0),
-            *(q.GetBatch(key) for key in list(cell.batches)[-3:]),
+            *(q.GetBatch(key) for key in list(cell.batches.committed_batches)[-3:]),
         ]
         for query in queries:
             with contextlib.suppress(RefusedError):

@@ -14,7 +14,9 @@ from rollex.consensus.leader import Leader
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.exchange.blobs import BlobTable
-from rollex.exchange.cell import bans, batches, sessions
+from rollex.exchange.cell import bans
+from rollex.exchange.cell.batches import seals
+from rollex.exchange.cell.scheduling import sessions
 from rollex.exchange.cell.verification import audits, decisions, outcomes, voters, votes
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.machine import Exchange
@@ -138,7 +140,7 @@ PLANTED_BUGS = {
     "seal_skips_the_ban": PlantedBug(
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
     ),
-    "seal_skips_the_lag_check": PlantedBug(batches.select_batch, "state.select_fresh", "list"),
+    "seal_skips_the_lag_check": PlantedBug(seals.select_batch, "state.select_fresh", "list"),
     "unfenced_learner": PlantedBug(learner.check_epoch, "epoch != state.epoch or ", ""),
     "publish_without_a_rank": PlantedBug(
         root_batches.check_step_is_finished, "_list_unfinished_ranks(state)", "[]"
@@ -180,7 +182,8 @@ PLANTED_BUGS = {
         Exchange.encode_snapshot,
         "self.state",
         "msgspec.structs.replace(self.state, "
-        "cell=msgspec.structs.replace(self.state.cell, batches={}))",
+        "cell=msgspec.structs.replace(self.state.cell, "
+        "batches=msgspec.structs.replace(self.state.cell.batches, committed_batches={})))",
     ),
 }
 

@@ -52,7 +52,7 @@ def run_seed(
     max_client_count = world.random.choice([5, 12, 1000])
     with (
         use_small_pages(),
-        mock.patch("rollex.exchange.cell.batches.SAMPLES_PER_COMMIT", 1),
+        mock.patch("rollex.exchange.cell.batches.seals.SAMPLES_PER_COMMIT", 1),
         contextlib.ExitStack() as stack,
         mock.patch("rollex.exchange.clients.MAX_CLIENT_COUNT", max_client_count),
     ):

@@ -2,7 +2,8 @@
 
 from collections import Counter
 
-from rollex.exchange.cell import submissions, tasks
+from rollex.exchange.cell import submissions
+from rollex.exchange.cell.scheduling import tasks
 from tests.simulation.simulation import run_seed
 
 MIN_SEED_COUNT = 40

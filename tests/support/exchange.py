@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from rollex.exchange.cell.sessions import iterate_sessions
-from rollex.exchange.cell.state import AbortAction
-from rollex.exchange.cell.tasks import find_task_holder, iterate_waiting_groups
+from rollex.exchange.cell.batches.state import AbortAction
+from rollex.exchange.cell.scheduling.sessions import iterate_sessions
+from rollex.exchange.cell.scheduling.tasks import find_task_holder, iterate_waiting_groups
 from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
 from rollex.protocol.batches import BatchId
@@ -241,8 +241,8 @@ class Harness:
 
     def skip_reissue_wait(self):
         """Offer the reopened tasks to every worker, as 10 s later, with no other effect of time."""
-        for group_id in self.state.reopened_group_ids:
-            self.state.groups[group_id].opened_at_ms -= 10_000
+        for group_id in self.state.scheduling.reopened_group_ids:
+            self.state.scheduling.groups[group_id].opened_at_ms -= 10_000
 
     def get_sample_state(self, lease):
         return self.state.samples[lease.sample_id].state
@@ -386,65 +386,81 @@ def check_invariants(state):
     banned_ids = [
         key for w in state.workers.values() if w.ban_index is not None for key in w.sample_ids
     ]
-    assert all(state.prepared_ids[key] is AbortAction.EXCLUDE for key in banned_ids)
+    assert all(state.batches.prepared_ids[key] is AbortAction.EXCLUDE for key in banned_ids)
 
-    leases = {key: flag for s in state.sessions.values() for key, flag in s.leases.items()}
+    leases = {
+        key: flag for s in state.scheduling.sessions.values() for key, flag in s.leases.items()
+    }
     assert set(leases) == {s.sample_id for s in samples if s.session_id}
-    assert state.probation_lease_count == sum(leases.values())
-    assert set(state.late_lease_ids) == {key for key in leases if key <= state.late_cursor}
+    assert state.scheduling.probation_lease_count == sum(leases.values())
+    assert set(state.scheduling.late_lease_ids) == {
+        key for key in leases if key <= state.scheduling.late_cursor
+    }
     lease_counts = Counter(state.workers[state.samples[key].worker_id].account for key in leases)
-    assert lease_counts == Counter({name: s.lease_count for name, s in state.shares.items()})
-    sessions = state.sessions.values()
-    assert state.slot_count == sum(s.slot_count for s in sessions)
-    assert state.online_worker_count == len({s.worker_id for s in sessions})
-    assert sorted(s.session_id for s in iterate_sessions(state)) == sorted(state.sessions)
+    assert lease_counts == Counter(
+        {name: s.lease_count for name, s in state.scheduling.shares.items()}
+    )
+    sessions = state.scheduling.sessions.values()
+    assert state.scheduling.slot_count == sum(s.slot_count for s in sessions)
+    assert state.scheduling.online_worker_count == len({s.worker_id for s in sessions})
+    assert sorted(s.session_id for s in iterate_sessions(state)) == sorted(
+        state.scheduling.sessions
+    )
     seen_times_ms = [s.last_seen_ms for s in iterate_sessions(state)]
     assert seen_times_ms == sorted(seen_times_ms)
     versions = Counter(s.version for s in sessions if s.version is not None)
-    assert state.session_counts_by_version == versions
+    assert state.scheduling.session_counts_by_version == versions
     assert all(key <= s.last_lease_id for s in sessions for key in s.leases)
     assert all(state.workers[s.worker_id].ban_index is None for s in sessions)
 
-    open_ids = [key for group in state.groups.values() for key in group.open_task_ids]
+    open_ids = [key for group in state.scheduling.groups.values() for key in group.open_task_ids]
     holders = [s for s in live if s.session_id and s.repeated_sample_id is None]
     acknowledged = [s for s in live if s.payload_digest]
     task_ids = open_ids + [s.task_id for s in holders + acknowledged]
-    assert len(set(task_ids)) == len(task_ids) == state.unfinished_task_count
+    assert len(set(task_ids)) == len(task_ids) == state.scheduling.unfinished_task_count
     assert Counter(key // state.settings.group_size for key in task_ids) == {
-        key: group.unfinished_count for key, group in state.groups.items()
+        key: group.unfinished_count for key, group in state.scheduling.groups.items()
     }
     assert all(find_task_holder(state, s.task_id) is s for s in holders)
-    assert sorted([*state.open_group_ids, *state.reopened_group_ids]) == [
-        key for key, group in state.groups.items() if group.open_task_ids
+    assert sorted([*state.scheduling.open_group_ids, *state.scheduling.reopened_group_ids]) == [
+        key for key, group in state.scheduling.groups.items() if group.open_task_ids
     ]
     assert list(iterate_waiting_groups(state)) == [
-        g for key, g in state.groups.items() if g.verified_ids and key not in state.complete_groups
+        g
+        for key, g in state.scheduling.groups.items()
+        if g.verified_ids and key not in state.batches.complete_groups
     ]
     assert not any(
-        get_page_index(s.sample_id) in state.searched_page_indexes
+        get_page_index(s.sample_id) in state.batches.searched_page_indexes
         for s in live
         if s.state is SampleState.VERIFIED and s.version == state.version - state.settings.max_lag
     )
-    assert state.complete_sample_count == sum(state.complete_groups.values())
+    assert state.batches.complete_sample_count == sum(state.batches.complete_groups.values())
     assert (
-        sum(len(g.verified_ids) for g in state.groups.values())
+        sum(len(g.verified_ids) for g in state.scheduling.groups.values())
         == (state.state_counts[SampleState.VERIFIED])
     )
 
-    prepared_ids = [key for batch in state.prepared_batches.values() for key in batch.sample_ids]
-    for batch_id, offset in state.consumed_offsets.items():
-        prepared_ids += state.batches[batch_id].sample_ids[offset:]
-    assert sorted(prepared_ids) == sorted(state.prepared_ids)
+    prepared_ids = [
+        key for batch in state.batches.prepared_batches.values() for key in batch.sample_ids
+    ]
+    for batch_id, offset in state.batches.consumed_offsets.items():
+        prepared_ids += state.batches.committed_batches[batch_id].sample_ids[offset:]
+    assert sorted(prepared_ids) == sorted(state.batches.prepared_ids)
     assert all(state.samples[key].state is SampleState.CLAIMED for key in prepared_ids)
 
     check_verification(state, acknowledged)
 
-    batches = [*state.covered_batches, *state.backup_batches.values(), *state.batches.values()]
+    batches = [
+        *state.retention.covered_batches,
+        *state.retention.backup_batches.values(),
+        *state.batches.committed_batches.values(),
+    ]
     needed = live + [
         state.samples[key]
         for batch in batches
         for key in batch.sample_ids
-        if key not in state.prepared_ids
+        if key not in state.batches.prepared_ids
     ]
     pins = Counter(s.payload_digest for s in needed if s.payload_digest)
     checks = [*state.verification.rescores.values(), *state.verification.audits.values()]
@@ -459,4 +475,4 @@ def check_invariants(state):
     unissued_count = -state.last_sample_id % SAMPLES_PER_ARCHIVE_PAGE
     references = Counter(get_page_index(s.sample_id) for s in needed)
     references[get_page_index(state.last_sample_id)] += unissued_count
-    assert +references == state.page_reference_counts
+    assert +references == state.retention.page_reference_counts

@@ -7,7 +7,7 @@ import math
 
 from msgspec.structs import replace
 
-from rollex.exchange.cell import disk_space
+from rollex.exchange.cell.retention import disk_space
 from rollex.exchange.eviction import compute_kept_limit_bytes, count_slack_bytes, limit_checkpoints
 from rollex.exchange.root import artifacts
 from rollex.exchange.root.cells import find_usable_cells
@@ -123,7 +123,7 @@ def _preview_publication(root: RootState, publication: Publication) -> RootState
 
 
 def _count_added_bytes(state: State, files: FileUse) -> int:
-    return files.count_needed_bytes() - state.cell.file_use.count_needed_bytes()
+    return files.count_needed_bytes() - state.cell.retention.file_use.count_needed_bytes()
 
 
 def _check_merged_deltas(state: State, root: RootState) -> None:

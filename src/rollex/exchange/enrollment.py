@@ -7,8 +7,9 @@ the root's updates carry the enrollment there, and the worker is sent to that ce
 import re
 from functools import partial
 
-from rollex.exchange.cell import accounts, sessions
+from rollex.exchange.cell import accounts
 from rollex.exchange.cell.enrollment_pacing import charge_enrollment, charge_remote_enrollment
+from rollex.exchange.cell.scheduling import sessions
 from rollex.exchange.cell.state import Worker
 from rollex.exchange.root.cells import find_usable_cells
 from rollex.exchange.root.invites import get_usable_invite, record_enrollment

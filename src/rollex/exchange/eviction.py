@@ -8,8 +8,8 @@ these, so none of them displaces an old checkpoint.
 
 import math
 
-from rollex.exchange.cell import disk_space
 from rollex.exchange.cell.bans import set_evidence_route
+from rollex.exchange.cell.retention import disk_space
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.root import artifacts
 from rollex.exchange.root.checkpoints import count_kept_bytes, get_next_kept_version
@@ -34,9 +34,9 @@ def update_file_use(state: State) -> None:
     """Call it when a file, a staging, the reservation or the limit has changed."""
     root, cell = state.root, state.cell
     if cell.run is None or cell.settings.retention.disk_limit_mb is None:
-        cell.file_use = FileUse()
+        cell.retention.file_use = FileUse()
         return
-    files = cell.file_use = measure_file_use(root, cell.stagings.values())
+    files = cell.retention.file_use = measure_file_use(root, cell.stagings.values())
     if root.checkpoint is None:
         return
     checkpoint_bytes = get_reservation(root).checkpoint_bytes or 0
@@ -70,7 +70,7 @@ def limit_checkpoints(state: State) -> None:
     root, cell, kept = state.root, state.cell, state.root.kept_checkpoints
     update_file_use(state)
     if cell.settings.retention.disk_limit_mb is not None:
-        limit_bytes = compute_kept_limit_bytes(cell, root.settings, cell.file_use)
+        limit_bytes = compute_kept_limit_bytes(cell, root.settings, cell.retention.file_use)
         # The run's last checkpoint stays on the disks in any case.
         while count_kept_bytes(root) > limit_bytes and kept[0].point.checkpoint != root.checkpoint:
             unpin_blobs(cell, kept.pop(0).blobs)
@@ -83,7 +83,7 @@ def evict_files(state: State) -> None:
         return
     step_bytes = disk_space.estimate_step_bytes(cell)
     while (available_bytes := disk_space.count_available_bytes(cell)) <= step_bytes:
-        if cell.file_use.optional_bytes and _evict_oldest_artifact(
+        if cell.retention.file_use.optional_bytes and _evict_oldest_artifact(
             state, artifacts.find_audit_artifacts(state.root)
         ):
             continue
@@ -105,15 +105,15 @@ def limit_evidence(state: State, limit_bytes: float = math.inf) -> None:
 
 
 def _evict_protected_file(state: State) -> bool:
-    root, cell, file_bytes = state.root, state.cell, state.cell.file_use.protected_bytes
+    root, cell, file_bytes = state.root, state.cell, state.cell.retention.file_use.protected_bytes
     evidence = {pinned.artifact for pinned in root.evidence_artifacts.values()}
     # Either kind of evidence is useless without the other, so the larger kind goes first.
-    is_larger = file_bytes > cell.evidence_payload_bytes
+    is_larger = file_bytes > cell.retention.evidence_payload_bytes
     if is_larger and evidence - artifacts.find_required_artifacts(root):
         limit_evidence(state, sum(artifact.file.size for artifact in evidence) - 1)
-    elif payload_sizes := cell.evidence_payload_sizes:
+    elif payload_sizes := cell.retention.evidence_payload_sizes:
         digest = next(iter(payload_sizes))
-        cell.evidence_payload_bytes -= payload_sizes.pop(digest)
+        cell.retention.evidence_payload_bytes -= payload_sizes.pop(digest)
         cell.blobs.remove_permanent(digest)
     else:
         # A verifier that finds its audit's weights deleted reports that, which ends the audit.

@@ -3,11 +3,12 @@
 from itertools import islice
 
 from rollex.exchange import disk_limit, eviction, uploads
-from rollex.exchange.cell import accounts, claims, ticks
+from rollex.exchange.cell import accounts, ticks
 from rollex.exchange.cell.bans import set_evidence_route
-from rollex.exchange.cell.batches import prepare_batch
-from rollex.exchange.cell.disk_space import count_evidence_payloads
+from rollex.exchange.cell.batches import claims
+from rollex.exchange.cell.batches.seals import prepare_batch
 from rollex.exchange.cell.following import follow_root
+from rollex.exchange.cell.retention.disk_space import count_evidence_payloads
 from rollex.exchange.cell.verification.checks import list_audit_versions, list_suspected_batch_ids
 from rollex.exchange.moves import finish_moves
 from rollex.exchange.root import backups, cells, invites, learner, versions
@@ -299,7 +300,7 @@ def keep_evidence(state: State, ban_index: int) -> None:
 def get_run_view(state: State, _query: GetRun) -> RunView | None:
     cell = state.cell
     if cell.cell_index == HOST_CELL_INDEX or cell.run is None or cell.manifest is None:
-        return versions.get_run_view(state.root, cell.step_duration_ms)
+        return versions.get_run_view(state.root, cell.scheduling.step_duration_ms)
     gateway_key = versions.derive_gateway_key(cell.secret)
     return RunView(
         cell.manifest_revision,

@@ -9,9 +9,9 @@ from itertools import chain, islice
 from msgspec.structs import replace
 
 from rollex.exchange.cell import accounts, bans, reports
-from rollex.exchange.cell.leases import abandon_sample
-from rollex.exchange.cell.sessions import end_session
-from rollex.exchange.cell.state import LeaseLoss
+from rollex.exchange.cell.scheduling.leases import abandon_sample
+from rollex.exchange.cell.scheduling.sessions import end_session
+from rollex.exchange.cell.scheduling.state import LeaseLoss
 from rollex.exchange.root.cells import find_usable_cells
 from rollex.exchange.root.state import MoveSuspension
 from rollex.exchange.state import State
@@ -53,8 +53,8 @@ def finish_moves(state: State) -> None:
     """
     cell, moves = state.cell, state.root.moves
     usable_cells = find_usable_cells(state.root, cell.time_ms)
-    stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
-    is_stalled = cell.time_ms - cell.step.started_at_ms >= stall_ms
+    stall_ms = max(_STALLED_STEP_FACTOR * cell.scheduling.step_duration_ms, _MIN_STALLED_STEP_MS)
+    is_stalled = cell.time_ms - cell.batches.step.started_at_ms >= stall_ms
     checks = chain(cell.verification.audits.values(), cell.verification.rescores.values())
     checked_ids = {check.worker_id for check in checks} if moves else ()
     for name in list(islice(moves, _MOVES_PER_TICK)):
@@ -133,7 +133,7 @@ def _end_account_sessions(state: State, name: str) -> None:
     cell = state.cell
     for worker_id in cell.accounts[name].worker_ids:
         for session_id in list(cell.workers[worker_id].session_ids):
-            end_session(cell, cell.sessions[session_id], LeaseLoss.CANCELLED)
+            end_session(cell, cell.scheduling.sessions[session_id], LeaseLoss.CANCELLED)
         # A lost lease stays valid for the version window, which the move would have to wait for.
         for sample in cell.samples.find_all([*cell.workers[worker_id].sample_ids]):
             if sample.state < SampleState.ACKNOWLEDGED:

@@ -5,18 +5,10 @@ from typing import Any, TypeVar
 
 from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes
 from rollex.exchange.blobs import BlobState
-from rollex.exchange.cell import (
-    archive,
-    bans,
-    batches,
-    claims,
-    compaction,
-    reports,
-    scheduling,
-    sessions,
-    submissions,
-    updates,
-)
+from rollex.exchange.cell import bans, reports, submissions, updates
+from rollex.exchange.cell.batches import claims, seals
+from rollex.exchange.cell.retention import archive, compaction
+from rollex.exchange.cell.scheduling import demands, sessions
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.cell.verification import assignments, votes
 from rollex.exchange.root import batches as root_batches
@@ -72,7 +64,7 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
         case queries.LocateAccount() | queries.GetEvidenceRoute():
             return handle_request(state, request) is not None
         case queries.GetBatch():
-            return request.batch_id not in cell.prepared_batches
+            return request.batch_id not in cell.batches.prepared_batches
         case queries.HasPreparedSamples():
             return not bans.has_prepared_samples(cell, request)
         case queries.ListBanChanges():
@@ -84,7 +76,7 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
         case queries.GetCompaction():
             return compaction.get_compaction(cell, request) is not None
         case queries.ListFinishedPages():
-            return bool(cell.finished_page_indexes)
+            return bool(cell.retention.finished_page_indexes)
     return True
 
 
@@ -104,7 +96,7 @@ def _apply_intake(state: State, command: commands.Intake) -> list[operations.Ope
 
 
 _OPERATION_HANDLERS: _Handlers[CellState] = {
-    operations.RequestLeases: scheduling.request_leases,
+    operations.RequestLeases: demands.request_leases,
     operations.CommitSample: submissions.commit_sample,
     operations.RevealSample: submissions.reveal_sample,
     operations.ReleaseLeases: sessions.release_leases,
@@ -125,11 +117,11 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.ClaimSamples: claims.claim_samples,
     commands.AddBan: bans.add_ban,
     commands.FenceCommands: lambda _state, _command: None,
-    commands.ReleaseSamples: batches.release_samples,
-    commands.PrepareBatch: lambda state, command: batches.prepare_batch(state, command.request),
+    commands.ReleaseSamples: seals.release_samples,
+    commands.PrepareBatch: lambda state, command: seals.prepare_batch(state, command.request),
     queries.GetStatus: reports.get_status,
     queries.ListSteps: reports.list_steps,
-    queries.GetHistory: lambda state, _query: state.history,
+    queries.GetHistory: lambda state, _query: state.batches.history,
     queries.ReadSamples: archive.read_samples,
     queries.ReadLocalSamples: archive.read_samples,
     queries.ListDeletedBlobs: lambda state, query: [
@@ -138,7 +130,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.ListFinishedPages: archive.list_finished_pages,
     queries.GetCompaction: compaction.get_compaction,
     queries.ListBundles: compaction.list_bundles,
-    queries.GetBatch: batches.get_batch,
+    queries.GetBatch: seals.get_batch,
     queries.GetPreviousWorkerId: lambda state, query: state.previous_worker_ids.get(
         query.worker_id, query.worker_id
     ),

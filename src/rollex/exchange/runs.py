@@ -1,6 +1,6 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
-from rollex.exchange.cell.disk_space import describe_disk_use
+from rollex.exchange.cell.retention.disk_space import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
 from rollex.exchange.cell.verification.checks import list_audit_versions, list_suspected_batch_ids

@@ -7,7 +7,10 @@ other by ID, and sets are dicts with None values, whose order is defined.
 from msgspec import Struct, field
 
 from rollex.exchange.blobs import BlobTable
-from rollex.exchange.cell.state import CellState, Group, Session, Share, Worker
+from rollex.exchange.cell.batches.state import BatchState
+from rollex.exchange.cell.retention.state import RetentionState
+from rollex.exchange.cell.scheduling.state import Group, SchedulingState, Session, Share
+from rollex.exchange.cell.state import CellState, Worker
 from rollex.exchange.cell.verification.state import Assignments, Check, VerificationState
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.root.state import RootState
@@ -39,5 +42,5 @@ def _enable_direct_stores(*record_types: type[Struct]) -> None:
 
 _enable_direct_stores(
     *(Account, BlobTable, CellState, Group, Sample, Session, Share, Totals, Trust, Worker),
-    *(Assignments, Check, VerificationState),
+    *(Assignments, Check, VerificationState, SchedulingState, BatchState, RetentionState),
 )

@@ -38,7 +38,9 @@ def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: li
     except RefusedError:
         return False
     batches = (batch for step_batches in root.batches.values() for batch in step_batches)
-    return remote.cell.batches.keys() == {b.batch_id for b in batches if index in b.cell_indexes}
+    return remote.cell.batches.committed_batches.keys() == {
+        b.batch_id for b in batches if index in b.cell_indexes
+    }
 
 
 def end_incomplete_run(

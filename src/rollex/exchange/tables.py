@@ -13,6 +13,9 @@ from msgspec import Struct, field
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.samples import Sample, get_page_index
 
+# A set whose order is defined.
+IdSet = dict[int, None]
+
 _Value = TypeVar("_Value")
 
 

@@ -152,7 +152,7 @@ async def test_one_connection_reads_one_archive_page_at_a_time(cluster, socket, 
         await asyncio.Event().wait()
 
     monkeypatch.setattr(submissions, "read_samples", start_endless_read)
-    cluster.state.archived_pages[0] = digest = bytes(32)
+    cluster.state.retention.archived_pages[0] = digest = bytes(32)
     signature = sign_commitment(await attach_worker(cluster, socket), digest)
     for sample_id in range(1, 51):
         commit = Commit(sample_id, 0, 0, 0, digest, digest, signature)
@@ -172,7 +172,9 @@ async def test_waiting_retries_share_the_read_of_their_archive_page(cluster, soc
         return [abandoned if sample_id % 2 else None for sample_id in sample_ids]
 
     monkeypatch.setattr(submissions, "read_samples", read_after_retries)
-    cluster.state.archived_pages[0] = cluster.state.archived_pages[1] = digest = bytes(32)
+    cluster.state.retention.archived_pages[0] = cluster.state.retention.archived_pages[1] = (
+        digest
+    ) = bytes(32)
     signature = sign_commitment(await attach_worker(cluster, socket), digest)
     sample_ids = range(SAMPLES_PER_ARCHIVE_PAGE - 20, SAMPLES_PER_ARCHIVE_PAGE + 20)
     for sample_id in sample_ids:
@@ -205,7 +207,7 @@ async def test_each_archive_page_takes_one_interval(cluster, socket, monkeypatch
     monkeypatch.setattr(submissions, "_ARCHIVE_READ_INTERVAL_S", object())
     monkeypatch.setattr(submissions, "read_samples", read_no_samples)
     digest = bytes(32)
-    cluster.state.archived_pages.update(dict.fromkeys(range(20), digest))
+    cluster.state.retention.archived_pages.update(dict.fromkeys(range(20), digest))
     signature = sign_commitment(await attach_worker(cluster, socket), digest)
     pending_ids = {1 + index * SAMPLES_PER_ARCHIVE_PAGE for index in range(20)}
     for sample_id in pending_ids:
@@ -232,7 +234,7 @@ async def test_retry_is_not_answered_from_the_next_run(cluster, socket, monkeypa
         return [None]
 
     monkeypatch.setattr(submissions, "read_samples", read_from_next_run)
-    cluster.state.archived_pages[0] = digest = bytes(32)
+    cluster.state.retention.archived_pages[0] = digest = bytes(32)
     signature = sign_commitment(await attach_worker(cluster, socket), digest)
     refusal = await exchange_message(socket, Commit(1, 0, 0, 0, digest, digest, signature), Refusal)
     assert refusal.reason is Reason.UNAVAILABLE

@@ -88,7 +88,7 @@ async def test_connections_share_a_decoded_archive_page(monkeypatch):
     monkeypatch.setattr(pages, "_check_format", check_format := Mock())
     async with open_memory_cluster() as cluster, aiohttp.ClientSession() as http:
         [(digest, _)] = (await cluster.stores.put_blobs([page], is_bulk=True)).blobs
-        cluster.state.archived_pages[0] = digest
+        cluster.state.retention.archived_pages[0] = digest
         for session_id in (1, 2, 3):
             socket = await http.ws_connect(cluster.urls[0] + SESSION_PATH)
             key = await attach_worker(cluster, socket, session_id=session_id)

@@ -99,7 +99,7 @@ async def test_single_members_are_a_signal_only_if_no_group_compares_rewards(
         if has_whole_groups:
             await seal_rewards(harness, harness.lease_tasks(GROUP_SIZE), [1.0] * GROUP_SIZE)
         await harness.publish_version()
-    assert harness.state.signal_gap.step_count == (4 if has_whole_groups else 0)
+    assert harness.state.batches.signal_gap.step_count == (4 if has_whole_groups else 0)
 
 
 async def test_whole_group_is_compared_only_with_itself_by_default():

@@ -54,7 +54,7 @@ async def test_incomplete_groups_reach_min_count_and_at_most_one_is_split(count)
 
     assert len(claim.samples) == count
     group_ids = {sample.record.task_id // 16 for sample in claim.samples}
-    assert sum(bool(harness.state.groups[key].verified_ids) for key in group_ids) <= 1
+    assert sum(bool(harness.state.scheduling.groups[key].verified_ids) for key in group_ids) <= 1
 
 
 async def test_concurrent_claims_are_full_and_disjoint():

@@ -223,7 +223,7 @@ async def test_trainer_gets_more_than_min_batch_samples_at_the_disk_limit(option
         min_batch_samples=1, max_batch_samples=STEP_SIZE, retention=retention
     )
     harness.apply(StageUploads(1, [create_upload("upload", 100_000_000)]))
-    harness.state.step_duration_ms = 100
+    harness.state.scheduling.step_duration_ms = 100
     harness.time_ms = harness.ledger.time_ms = 1000
 
     async def seal_step():

@@ -326,7 +326,10 @@ async def test_checkpoint_of_a_replayed_version_is_restored(checkpoint_version):
             else:
                 await publish_weights(harness)
         assert await collect_records(harness.learner) == steps[3]
-    assert min(batch_id.step for batch_id in harness.state.batches) == checkpoint_version
+    assert (
+        min(batch_id.step for batch_id in harness.state.batches.committed_batches)
+        == checkpoint_version
+    )
     check_invariants(harness.state)
 
 

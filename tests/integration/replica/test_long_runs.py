@@ -63,7 +63,9 @@ class Run:
 
     def _is_archiver_idle(self):
         exchange = self.harness.exchange
-        return not exchange.state.cell.finished_page_indexes and not exchange.query(GetCompaction())
+        return not exchange.state.cell.retention.finished_page_indexes and not exchange.query(
+            GetCompaction()
+        )
 
     async def read_records(self):
         return await read_samples(self.clients.ledger, self.clients.blobs, list(self.payloads))

@@ -99,7 +99,7 @@ async def test_resuming_restores_admission_and_the_lag_bound():
             batches = [batch async for batch in cluster.learner.stream_batches()]
             assert sum(len(batch.samples) for batch in batches) == 4
             await cluster.publish_versions()
-            assert cluster.state.unfinished_task_count <= 4
+            assert cluster.state.scheduling.unfinished_task_count <= 4
         assert cluster.state.totals.max_observed_lag <= 1
 
 

@@ -77,7 +77,7 @@ async def test_worker_retries_after_a_hub_outage(load_error, tmp_path, monkeypat
         )
         task = asyncio.create_task(command.run())
         try:
-            await wait_until(lambda: cluster.state.sessions or task.done())
+            await wait_until(lambda: cluster.state.scheduling.sessions or task.done())
             assert environments == [description.environment] * 3
         finally:
             await cancel_task(task)

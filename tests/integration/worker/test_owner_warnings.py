@@ -16,7 +16,9 @@ async def test_resumed_worker_without_leases_does_not_report_a_lease_limit():
         await volunteer.wait_for_running()
         for _ in range(17):
             volunteer.worker.set_paused(True)
-            await wait_until(lambda: not any(s.leases for s in cluster.state.sessions.values()))
+            await wait_until(
+                lambda: not any(s.leases for s in cluster.state.scheduling.sessions.values())
+            )
             await volunteer.wait_for_running(0)
             volunteer.worker.set_paused(False)
             await volunteer.wait_until(lambda: volunteer.runner.running_ids or is_throttled())

@@ -398,5 +398,7 @@ async def test_operator_sees_the_error_of_a_failed_lease(cluster):
     await volunteer.wait_for_running()
     volunteer.runner.is_failing = True
     volunteer.permit_batches()
-    await volunteer.wait_until(lambda: cluster.state.worker_errors)
-    assert [error.detail for error in cluster.state.worker_errors.values()] == ["planted failure"]
+    await volunteer.wait_until(lambda: cluster.state.scheduling.worker_errors)
+    assert [error.detail for error in cluster.state.scheduling.worker_errors.values()] == [
+        "planted failure"
+    ]

@@ -1,7 +1,8 @@
 """Unsafe simplifications of the protocol between the root and the cells."""
 
 from rollex.exchange import runs
-from rollex.exchange.cell import batches, claims, updates
+from rollex.exchange.cell import updates
+from rollex.exchange.cell.batches import claims, seals
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import cells
 from rollex.learner.cells import MultiCellSupply
@@ -13,23 +14,24 @@ SHORTCUTS = {
         PlantedBug(root_batches.check_open_step, "check_epoch(state, batch_id.epoch)", ""),
     ],
     "prepare_in_any_step": [
-        PlantedBug(batches.prepare_batch, "batch_id.step != state.version", "False"),
+        PlantedBug(seals.prepare_batch, "batch_id.step != state.version", "False"),
         PlantedBug(MultiCellSupply.wait_for_cells, "link.index not in current_indexes", "False"),
     ],
     "abort_ignores_a_ban": [PLANTED_BUGS["abort_ignores_a_ban"]],
     "commit_an_earlier_learners_prepare": [
-        PlantedBug(batches.resolve_batches, "batch_id.epoch < view.epoch or ", ""),
+        PlantedBug(seals.resolve_batches, "batch_id.epoch < view.epoch or ", ""),
         PlantedBug(
             claims.release_claims,
             "sample.state is CLAIMED",
-            "sample.state is CLAIMED and sample.sample_id not in state.prepared_ids",
+            "sample.state is CLAIMED and sample.sample_id not in state.batches.prepared_ids",
         ),
         PlantedBug(
-            batches.prepare_batch,
+            seals.prepare_batch,
             "    if known :=",
-            "    for key, old in [*state.prepared_batches.items()][:1]:\n"
+            "    for key, old in [*state.batches.prepared_batches.items()][:1]:\n"
             "        if key.epoch < batch_id.epoch:\n"
-            "            state.prepared_batches[batch_id] = state.prepared_batches.pop(key)\n"
+            "            prepared = state.batches.prepared_batches\n"
+            "            prepared[batch_id] = prepared.pop(key)\n"
             "    if known :=",
         ),
     ],

@@ -132,7 +132,7 @@ class System:
             self._run_for(100)
         earlier_ids = set(self.history.trained_ids)
         states = [log.exchange.state.cell for log in self.logs]
-        expected_cells = {state.cell_index for state in states if state.sessions}
+        expected_cells = {state.cell_index for state in states if state.scheduling.sessions}
         supplying_cells, idle_at = set(), self.world.now + SETTLING_TIME_MS
         while expected_cells - supplying_cells or self.logs[0].exchange.state.root.moves:
             supplying_cells = {*map(get_sample_cell_index, self.history.trained_ids - earlier_ids)}

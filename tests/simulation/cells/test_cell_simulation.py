@@ -46,10 +46,10 @@ def test_commit_that_waits_for_the_root_does_not_outrun_a_ban():
         world, (root, log, *_) = system.world, system.logs
         world.heal_network()
         state = log.exchange.state.cell
-        while not state.prepared_ids:
+        while not state.batches.prepared_ids:
             world.run_for(1)
         root.is_up = False
-        sample = state.samples[next(iter(state.prepared_ids))]
+        sample = state.samples[next(iter(state.batches.prepared_ids))]
         world.run_for(3000)
         log.exchange.apply(AddBan(sample.worker_id, ""), world.now)
         root.is_up = True
@@ -65,7 +65,7 @@ def test_slow_learner_gets_fresh_samples_from_every_cell(seed):
         system.world.heal_network()
         system.world.run_for(240_000)
         for log in system.logs:
-            steps = log.exchange.state.cell.step_summaries[-5:]
+            steps = log.exchange.state.cell.batches.step_summaries[-5:]
             lags = [
                 lag for s in steps for lag, count in enumerate(s.lag_counts) for _ in range(count)
             ]

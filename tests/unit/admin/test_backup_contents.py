@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from rollex.admin.backup_file import ArchiveWriter, open_backup_writer, read_backup
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
-from rollex.exchange.cell.claims import describe_samples
+from rollex.exchange.cell.batches.claims import describe_samples
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import EndStaging, RecordBackup, StageUploads
 from rollex.protocol.errors import CorruptDataError
@@ -72,7 +72,7 @@ def test_a_backup_ends_work_in_flight_and_keeps_what_the_checkpoint_does_not_cov
 
     check_invariants(state)
     assert all(sample.state.is_terminal for sample in state.samples)
-    assert (state.sessions, len(state.blobs.retained)) == ({}, 0)
+    assert (state.scheduling.sessions, len(state.blobs.retained)) == ({}, 0)
     assert [*state.verification.audits] == audit_ids
     assert state.workers[volunteer.worker_id].consumed_count == credit == 8
     assert harness.exchange.query(GetBatch(batch_id)).records == describe_samples(state, sealed)

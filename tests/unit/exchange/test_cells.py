@@ -174,7 +174,7 @@ def test_move_that_stalls_four_steps_is_cancelled():
     cells.apply(commands.MoveAccounts(["lab"], 1))
     for _ in range(4):
         assert cells.root.is_account_stopped("lab")
-        cells.time_ms += 5 * cells.state.step_duration_ms
+        cells.time_ms += 5 * cells.state.scheduling.step_duration_ms
         cells.reconcile_cell()
         assert cells.enroll_key("a", "lab") == 0
         cells.publish()

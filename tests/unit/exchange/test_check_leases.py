@@ -116,7 +116,7 @@ def test_cell_without_verifiers_does_not_lease_expired_tasks_again():
     harness.publish(harness.settings.context_lag_limit + 1)
     volunteer.submit_samples(1)
     harness.advance_time(40)
-    assert harness.state.reopened_group_ids
+    assert harness.state.scheduling.reopened_group_ids
     harness.advance_time(10)
     assert not harness.add_volunteer().request_grant(1).leases
 

@@ -28,7 +28,7 @@ def have_equal_checksums(first, second, round_count=ROUND_COUNT):
 
 def test_a_snapshot_preserves_the_checksum_although_it_turns_integers_into_floats():
     state = load_recorded_state()
-    state.cell.mean_payload_size = 100
+    state.cell.retention.mean_payload_size = 100
     copy = copy_state(state)
     assert Exchange(copy).encode_snapshot() != Exchange(state).encode_snapshot()
     assert have_equal_checksums(state, copy, round_count=100)

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from rollex.exchange.cell.disk_space import count_free_bytes
+from rollex.exchange.cell.retention.disk_space import count_free_bytes
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.state import RootState
 from rollex.protocol import commands
@@ -72,7 +72,7 @@ def test_open_step_gets_its_minimum_and_no_more_whatever_has_filled_the_disk():
 def create_full_run():
     harness, volunteer = create_limited_run(max_batch_samples=100)
     harness.apply(commands.StageUploads(1, [create_upload("upload", BLOB_LIMIT_BYTES)]))
-    harness.state.step_duration_ms = 1000
+    harness.state.scheduling.step_duration_ms = 1000
     assert deliver_samples(harness, volunteer, 1000) == STEP_SAMPLE_COUNT
     return harness, volunteer
 

@@ -117,7 +117,7 @@ def test_bans_and_a_backlog_delete_no_checkpoint():
     for _ in range(100):
         ban_forger(harness)
         harness.publish(has_checkpoint=harness.root.version < 98)
-    assert len(harness.state.evidence_payload_sizes) < 100
+    assert len(harness.state.retention.evidence_payload_sizes) < 100
     for _ in range(3):
         fill_backlog(harness, volunteer)
         harness.advance_time()

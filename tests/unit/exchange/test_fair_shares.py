@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from rollex.exchange.cell.shares import can_borrow, restrict_borrower
-from rollex.exchange.cell.task_limit import compute_task_limit
+from rollex.exchange.cell.scheduling.shares import can_borrow, restrict_borrower
+from rollex.exchange.cell.scheduling.task_limit import compute_task_limit
 from rollex.protocol.commands import AddBan, Outcome, RemoveBan, ReportVerdicts, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import WaitReason
@@ -44,7 +44,7 @@ class Fleet:
             for worker in self._random.sample(self.workers, len(self.workers)):
                 self._advance_worker(worker)
             self.harness.verify_all()
-            if self.harness.state.complete_sample_count >= BATCH_SAMPLES:
+            if self.harness.state.batches.complete_sample_count >= BATCH_SAMPLES:
                 self.harness.consume(max_count=BATCH_SAMPLES)
                 self.harness.publish()
         check_invariants(self.harness.state)
@@ -185,7 +185,7 @@ def test_one_new_key_at_a_time_can_hoard_only_once_in_64_periods():
     harness = Harness(group_size=8, verification=VERIFICATION)
     state, hoard_periods = harness.state, []
     for period in range(256):
-        state.share_period = period
+        state.scheduling.share_period = period
         hoarder = state.workers[harness.add_volunteer().worker_id]
         if can_borrow(state, hoarder):
             hoard_periods.append(period)

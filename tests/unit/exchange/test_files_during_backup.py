@@ -6,7 +6,7 @@ import pytest
 
 from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.blobs import BlobState
-from rollex.exchange.cell.archive import store_page
+from rollex.exchange.cell.retention.archive import store_page
 from rollex.protocol.batches import BatchContents, BatchId
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
 from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup, ReducePage, StageUploads
@@ -31,7 +31,7 @@ def list_backup_digests(harness):
     state = copy.deepcopy(harness.exchange.state)
     reduce_to_backup(state)
     assert not state.cell.stagings
-    assert not state.cell.backup_batches
+    assert not state.cell.retention.backup_batches
     return set(state.cell.blobs.pinned)
 
 
@@ -51,7 +51,7 @@ def test_blobs_of_a_backup_stay_until_it_ends(has_timed_out):
     harness, volunteer, digests = start_backup()
     blobs = harness.state.blobs
     released_digests = {digest for digest, _ in harness.root.checkpoint_blobs}
-    for batch in harness.state.batches.values():
+    for batch in harness.state.batches.committed_batches.values():
         released_digests.update(harness.state.samples[k].payload_digest for k in batch.sample_ids)
     assert len(released_digests) == 9
 
@@ -72,50 +72,50 @@ def test_blobs_from_after_the_start_of_a_backup_are_deleted_as_usual():
     harness, volunteer, _ = start_backup()
     train_steps(harness, volunteer, 1, has_checkpoint=True)
     [(digest, _)] = harness.root.checkpoint_blobs
-    held_batch_ids = [*harness.state.backup_batches]
+    held_batch_ids = [*harness.state.retention.backup_batches]
 
     train_steps(harness, volunteer, 3, has_checkpoint=True)
 
     assert digest in harness.state.blobs.revocation_times_ms
-    assert [*harness.state.backup_batches] == held_batch_ids
+    assert [*harness.state.retention.backup_batches] == held_batch_ids
 
 
 def test_other_cell_keeps_the_batches_of_a_backup_despite_a_late_update():
     cells, batch_id = TwoCells(), BatchId(epoch=1, step=0, rank=0, sequence=0)
     remote = cells.remote.state.cell
-    remote.batches[batch_id] = BatchContents([], {})
+    remote.batches.committed_batches[batch_id] = BatchContents([], {})
     late_update = cells.exchange.query(GetCellUpdate(1))
     cells.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
     cells.publish()
     cells.reconcile_cell()
     cells.remote.apply(FollowRoot(late_update), 0)
-    assert [*remote.backup_batches] == [batch_id]
+    assert [*remote.retention.backup_batches] == [batch_id]
     assert remote.is_backup_running
 
     cells.apply(EndStaging(BACKUP_ID))
     cells.reconcile_cell()
-    assert not remote.backup_batches
+    assert not remote.retention.backup_batches
 
 
 def test_no_page_is_reduced_while_a_backup_runs():
     harness = CheckpointHarness(retention=RetentionSettings(disk_limit_mb=1))
     state = harness.state
     store_page(state, 0, create_upload("page", 300_000))
-    state.bundled_page_count = 1
+    state.retention.bundled_page_count = 1
     assert harness.exchange.query(GetCompaction()).is_reduction
-    digest, reduction = state.archived_pages[0], ReducePage(0, create_upload("reduced"))
+    digest, reduction = state.retention.archived_pages[0], ReducePage(0, create_upload("reduced"))
 
     harness.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
     for _ in range(2):
         harness.apply(reduction)
-        assert state.archived_pages[0] == digest
+        assert state.retention.archived_pages[0] == digest
         assert harness.exchange.query(GetCompaction()) is None
         harness.publish()
 
     harness.apply(EndStaging(BACKUP_ID))
     harness.publish()
     harness.apply(reduction)
-    assert state.archived_pages[0] != digest
+    assert state.retention.archived_pages[0] != digest
 
 
 @pytest.mark.parametrize("is_export", [False, True])

@@ -55,7 +55,7 @@ def test_idle_worker_keeps_the_slots_that_it_has_filled_while_the_limit_binds(
     volunteer.submit_samples(delivered_count)
     for _ in range(10):
         harness.advance_time(1)
-    harness.state.contended_until_ms = harness.time_ms + 1000
+    harness.state.scheduling.contended_until_ms = harness.time_ms + 1000
     grant = volunteer.request_grant(32)
     assert (len(grant.leases), grant.wait_reason) == (expected_count, WaitReason.STANDBY)
 

@@ -58,7 +58,7 @@ def test_resent_attachment_gets_its_first_result_and_releases_no_newer_lease():
         assert gateway.deliver(envelope) == result
     gateway.submit(Intake([]))
     assert gateway.deliver(envelope)[0] is Reason.SUPERSEDED
-    assert lease.sample_id in harness.state.sessions[volunteer.session_id].leases
+    assert lease.sample_id in harness.state.scheduling.sessions[volunteer.session_id].leases
 
 
 @pytest.mark.parametrize("has_expired", [False, True])

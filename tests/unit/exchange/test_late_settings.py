@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from rollex.exchange.cell.admission import find_admission_block
+from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.root import versions
 from rollex.protocol.commands import SetProblemWeights
 from rollex.protocol.errors import RefusedError

@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from rollex.exchange import migration
 from rollex.exchange.backups import reconcile_cell
-from rollex.exchange.cell.batches import get_batch
+from rollex.exchange.cell.batches.seals import get_batch
 from rollex.exchange.machine import SNAPSHOT_FORMAT, Exchange
 from rollex.exchange.migration.early_formats import decode_as_format_5
 from rollex.exchange.migration.records import Record
@@ -39,8 +39,7 @@ each_cluster = pytest.mark.parametrize("snapshots", CLUSTERS, ids=range(len(CLUS
 
 # What an upgrade must not change. The other fields schedule work, or index these.
 DURABLE_CELL_FIELDS = """time_ms cell_index run secret epoch version weights_hashes task_schedule
-    accounts worker_ids_by_key previous_worker_ids bans unbanned_worker_ids
-    last_sample_id archived_pages batches prepared_batches step_summaries history"""
+    accounts worker_ids_by_key previous_worker_ids bans unbanned_worker_ids last_sample_id"""
 DURABLE_ROOT_FIELDS = """run secret start_point invites task_schedule moves epoch
     cell_indexes_by_key cell_indexes_by_account batches version weights_hashes artifacts checkpoint
     checkpoint_blobs kept_checkpoints complete_backups backup_checkpoints evidence_artifacts"""
@@ -162,6 +161,10 @@ def test_durable_records_are_unchanged(snapshots):
 
         check_invariants(new.cell)
         check_fields(old.cell, new.cell, DURABLE_CELL_FIELDS)
+        check_fields(old.cell, new.cell.retention, "archived_pages")
+        check_fields(old.cell, new.cell.batches, "prepared_batches step_summaries history")
+        batches = old.cell.batches, new.cell.batches.committed_batches
+        assert not list_differences(*batches, "batches", allows_deleted_fields=True)
         check_fields(old.root, new.root, DURABLE_ROOT_FIELDS)
         check_problem_weights(old, new)
         assert [*old.cell.workers] == [*new.cell.workers]
@@ -191,8 +194,11 @@ def test_sealed_batches_replay_with_the_advantages_of_their_release():
     sample_count = 0
     for snapshot in itertools.chain(*CLUSTERS):
         exchange = Exchange.decode_snapshot(snapshot)
-        old_batches = decode_as_format_5(*split_snapshot(snapshot)).cell.batches.values()
-        for batch_id, old in zip(exchange.state.cell.batches, old_batches, strict=True):
+        old_cell = decode_as_format_5(*split_snapshot(snapshot)).cell
+        old_batches = old_cell.batches.values()
+        for batch_id, old in zip(
+            exchange.state.cell.batches.committed_batches, old_batches, strict=True
+        ):
             stored = get_batch(exchange.state.cell, GetBatch(batch_id))
             samples = [TrainingSample(record, None, None, b"") for record in stored.records]
             for sample in create_batch(0, 0, samples, stored.statistics, stored.baselines).samples:

@@ -11,12 +11,12 @@ def test_returned_leases_double_the_pause_of_a_worker_up_to_10_minutes():
     harness, step_counts = Harness(), []
     volunteer = harness.add_volunteer("pauser", slot_count=1)
     state = harness.state
-    worker, state.step_duration_ms = state.workers[volunteer.worker_id], 1000
+    worker, state.scheduling.step_duration_ms = state.workers[volunteer.worker_id], 1000
     for _ in range(11):
         for lease in volunteer.request_grant(4).leases:
             volunteer.release(lease)
         pause_ms = worker.throttled_until_ms - state.time_ms
-        step_counts.append(pause_ms / state.step_duration_ms)
+        step_counts.append(pause_ms / state.scheduling.step_duration_ms)
         harness.advance_time(pause_ms / 1000)
         volunteer = harness.add_volunteer("pauser", slot_count=1)
     assert step_counts == pytest.approx([*(2**level for level in range(10)), 600], abs=0.1)
@@ -32,14 +32,17 @@ def test_session_beyond_the_limit_replaces_only_a_silent_one():
         clone.request_grant(0)
     harness.advance_time(HEARTBEAT_INTERVAL_S)
     live.append(harness.add_volunteer("clone"))
-    assert harness.state.sessions.keys() == {clone.session_id for clone in live}
+    assert harness.state.scheduling.sessions.keys() == {clone.session_id for clone in live}
 
 
 def create_throttled_volunteer():
     """Return a volunteer with 16 slots whose throttle has left it one lease, and its record."""
     harness = Harness(max_batch_samples=1000)
     volunteer = harness.add_volunteer(slot_count=16)
-    worker, harness.state.step_duration_ms = harness.state.workers[volunteer.worker_id], 100
+    worker, harness.state.scheduling.step_duration_ms = (
+        harness.state.workers[volunteer.worker_id],
+        100,
+    )
     for _ in range(4):
         for lease in volunteer.request_grant(64).leases:
             volunteer.release(lease)

@@ -8,15 +8,15 @@ from tests.support.exchange import HOST, Harness
 def test_longer_problems_go_to_faster_machines():
     harness = Harness(group_size=2, max_batch_samples=10_000)
     state = harness.state
-    state.problem_token_counts = {index: 100 + index for index in range(1000)}
-    state.mean_sample_ms = 30_000.0
+    state.scheduling.problem_token_counts = {index: 100 + index for index in range(1000)}
+    state.scheduling.mean_sample_ms = 30_000.0
     speeds, lengths = [1 + index * 37 % 100 for index in range(600)], []
     for speed in speeds:
         volunteer = harness.add_volunteer(slot_count=1)
-        state.sessions[volunteer.session_id].tokens_per_ms = float(speed)
+        state.scheduling.sessions[volunteer.session_id].tokens_per_ms = float(speed)
         lengths.append(volunteer.take_lease().problem_index)
     assert correlation(speeds[300:], lengths[300:]) > 0.7
-    assert len(state.open_group_ids) <= 16
+    assert len(state.scheduling.open_group_ids) <= 16
 
 
 def count_closed_tasks_after_aging_out(usual_duration_s):

@@ -71,7 +71,7 @@ class RandomRun:
 
     def disturb_run(self):
         host, rng = self.host, self.rng
-        if rng.random() < self.ban_rate and self.cell.state.unfinished_task_count == 0:
+        if rng.random() < self.ban_rate and self.cell.state.scheduling.unfinished_task_count == 0:
             ban_forger(self.cell, self.fleet and self.fleet.forgers.pop())
         if rng.random() < 0.05:
             self.reader_ids.append(next(host.identifiers))

@@ -84,7 +84,7 @@ def test_task_that_fails_everywhere_is_closed_and_its_group_completes():
         poison = volunteer.take_lease()
         volunteer.release(poison, is_failure=True)
     harness.verify_all()
-    assert harness.state.closed_tasks == [(5, poison.problem_index)]
+    assert harness.state.scheduling.closed_tasks == [(5, poison.problem_index)]
     assert [sample.sample_id for sample in harness.consume()] == [good.sample_id]
 
 
@@ -101,7 +101,7 @@ def test_reopened_task_goes_to_a_reliable_worker():
     unreliable, first = join_unreliable_worker(harness), harness.add_volunteer()
     reliable = harness.add_volunteer()
     reliable.submit_samples(1)
-    harness.state.sessions[unreliable.session_id].delivery_credit = 1
+    harness.state.scheduling.sessions[unreliable.session_id].delivery_credit = 1
     lease = first.take_lease()
     first.release(lease)
     harness.advance_time()
@@ -112,13 +112,13 @@ def test_reopened_task_goes_to_a_reliable_worker():
 def test_unreliable_workers_need_eight_times_the_attempts_to_close_a_task():
     harness = Harness(max_attempts=2)
     for volunteer in [join_unreliable_worker(harness) for _ in range(16)]:
-        assert harness.state.closed_tasks == []
+        assert harness.state.scheduling.closed_tasks == []
         harness.advance_time(5)
         harness.skip_reissue_wait()
         harness.take_checks(0, 0)
         volunteer.attach([])
         volunteer.release(volunteer.take_lease(), is_failure=True)
-    assert len(harness.state.closed_tasks) == 1
+    assert len(harness.state.scheduling.closed_tasks) == 1
 
 
 def test_long_problem_goes_to_a_fast_machine():
@@ -139,10 +139,10 @@ def test_lease_from_a_reopened_group_does_not_shorten_the_search_of_open_groups(
     first, _, slow = harness.add_volunteer(), harness.add_volunteer(), harness.add_volunteer()
     reopened = first.request_grant(19).leases[0]
     first.release(reopened)
-    harness.state.sessions[slow.session_id].delivery_credit = 1
-    harness.state.sessions[slow.session_id].tokens_per_ms = 0.001
+    harness.state.scheduling.sessions[slow.session_id].delivery_credit = 1
+    harness.state.scheduling.sessions[slow.session_id].tokens_per_ms = 0.001
     for group_id in range(1, 18):
-        harness.state.groups[group_id].expected_token_count = 16_000
+        harness.state.scheduling.groups[group_id].expected_token_count = 16_000
     assert [lease.task_id // 3 for lease in slow.request_grant(2).leases] == [0, 18]
 
 
@@ -280,7 +280,7 @@ def test_outage_that_ages_out_every_lease_leaves_the_fleet_unthrottled():
         harness.publish(2)
         harness.advance_time()
     assert not any(worker.throttle_level for worker in harness.state.workers.values())
-    assert harness.state.closed_tasks == []
+    assert harness.state.scheduling.closed_tasks == []
 
 
 def test_invites_can_be_limited_and_revoked():

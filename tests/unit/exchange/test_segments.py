@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollex.exchange.cell.batches import SAMPLES_PER_COMMIT
+from rollex.exchange.cell.batches.seals import SAMPLES_PER_COMMIT
 from rollex.protocol.commands import Outcome
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch, ReadSamples

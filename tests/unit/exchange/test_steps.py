@@ -68,8 +68,8 @@ def test_metric_names_that_change_with_every_step_take_bounded_memory():
         )
         publication = msgspec.structs.replace(create_publication(version), metrics=metrics)
         harness.apply(PublishVersion(harness.epoch, 0, publication))
-    assert len(harness.state.latest_metrics) == 64
-    assert {"accuracy", "loss at step 200"} <= set(harness.state.latest_metrics)
+    assert len(harness.state.batches.latest_metrics) == 64
+    assert {"accuracy", "loss at step 200"} <= set(harness.state.batches.latest_metrics)
 
 
 def test_withheld_sample_is_reexecuted_once_and_then_consumed():
@@ -212,7 +212,7 @@ def test_large_batch_is_wholly_consumed_in_its_step_despite_a_ban_after_the_seal
     harness.verify_all()
     batch = harness.seal_samples(harness.claim_samples()[0])
     harness.apply(AddBan(volunteer.worker_id, ""))
-    assert harness.state.consumed_offsets
+    assert harness.state.batches.consumed_offsets
     check_invariants(harness.state)
     finish(harness)
     check_invariants(harness.state)

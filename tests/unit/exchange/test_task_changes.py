@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from nacl.signing import SigningKey
 
-from rollex.exchange.cell.problems import ProblemWeights
-from rollex.exchange.cell.tasks import open_group
+from rollex.exchange.cell.scheduling.problems import ProblemWeights
+from rollex.exchange.cell.scheduling.tasks import open_group
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.versions import get_root_view
 from rollex.ledger.replica.access import create_gateway_view
@@ -45,7 +45,7 @@ def test_reopened_task_keeps_the_settings_of_its_group():
     samples = list(harness.state.samples)
     assert decode_page(encode_page(samples)) == samples
     restored = Exchange.decode_snapshot(harness.exchange.encode_snapshot())
-    assert restored.state.cell.groups == harness.state.groups
+    assert restored.state.cell.scheduling.groups == harness.state.scheduling.groups
 
 
 def test_changes_apply_in_order_of_version_and_superseded_ones_are_dropped():

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks import admission, scheduling
-from rollex.exchange.cell.task_limit import adapt_task_limit
+from rollex.exchange.cell.scheduling.task_limit import adapt_task_limit
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.operations import DetachSession
 from tests.support.exchange import Harness
@@ -93,7 +93,7 @@ def test_shortfall_raises_the_limit_except_in_the_first_step(step_count, expecte
         harness.consume()
         harness.publish()
         volunteer = harness.add_volunteer()
-    assert harness.state.task_limit == expected_limit
+    assert harness.state.scheduling.task_limit == expected_limit
 
 
 @pytest.mark.parametrize(("total_count", "expected_limit"), [(8, 160), (16, 80), (64, 40)])
@@ -104,7 +104,7 @@ def test_cells_divide_the_initial_limit_by_their_shares_of_a_step(total_count, e
     harness.consume()
     harness.state.cell_count = 4
     adapt_task_limit(harness.state, total_count)
-    assert harness.state.task_limit == expected_limit
+    assert harness.state.scheduling.task_limit == expected_limit
 
 
 @pytest.mark.parametrize("max_lag", [1, 4])
@@ -130,10 +130,10 @@ def test_leases_within_an_account_share_cannot_stall_a_run_whose_limit_is_one_ba
         for _ in range(10):
             supply_samples()
         harness.publish()
-    assert harness.state.complete_sample_count < 256
+    assert harness.state.batches.complete_sample_count < 256
     for _ in range(20):
         supply_samples()
-    assert harness.state.complete_sample_count >= 256
+    assert harness.state.batches.complete_sample_count >= 256
 
 
 def test_session_on_standby_gets_a_reopened_task_that_no_faster_one_takes():
@@ -161,7 +161,7 @@ def test_wait_of_a_learner_with_a_fixed_batch_raises_the_limit(wait_s, expected_
         harness.consume()
         harness.advance_time_while_online(10 + wait_s)
         harness.publish(wait_ms=1000 * wait_s)
-    assert harness.state.task_limit == expected_limit
+    assert harness.state.scheduling.task_limit == expected_limit
 
 
 def test_steps_and_reissues_stay_on_time_when_the_fastest_machines_leave():

@@ -48,7 +48,7 @@ def test_limit_bounds_the_expiry_of_sessions():
         harness.add_volunteer()
     harness.time_ms += 60_000
     assert count_busy_ticks(harness, 16) == 2
-    assert not harness.state.sessions
+    assert not harness.state.scheduling.sessions
 
 
 def test_limit_bounds_evictions():

@@ -86,7 +86,7 @@ def test_faster_session_without_tools_puts_no_session_with_tools_on_standby():
         lease = volunteer.take_lease()
         harness.advance_time(duration_s)
         volunteer.submit(lease)
-    harness.state.standby_speed_ratio = 1.0
+    harness.state.scheduling.standby_speed_ratio = 1.0
     limited.request_grant(12)
 
     assert capable.request_grant(1).wait_reason is None

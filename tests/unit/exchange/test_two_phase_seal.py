@@ -66,7 +66,11 @@ def test_cell_that_missed_many_versions_consumes_its_committed_batch_in_the_righ
     logs.host.open_session()
     assert logs.follow_root() == logs.follow_root(early_view) == ["CONSUMED"] * 2
     state = logs.cell.state
-    assert (state.version, state.step_duration_ms, state.samples[1].step) == (20, 30_000, 0)
+    assert (state.version, state.scheduling.step_duration_ms, state.samples[1].step) == (
+        20,
+        30_000,
+        0,
+    )
     assert (state.bans[0].consumed_count, state.bans[0].excluded_count) == (1, 0)
     logs.host.apply(commands.ReportCell(logs.cell.apply(commands.FollowRoot(logs.get_view())), []))
     assert logs.host.root.unconfirmed_batch_ids == {}

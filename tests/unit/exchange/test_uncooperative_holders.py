@@ -119,7 +119,7 @@ def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_hold
     harness.advance_time(3)
     assert stranger.request_grant(1).leases == []
     # Neither demand reopened the task. A refusal alone would not show that.
-    assert not harness.state.reopened_group_ids
+    assert not harness.state.scheduling.reopened_group_ids
     lease = take_task(honest, held.task_id)
     harness.advance_time(0.5)
     # The refused demand waits in the gateway, which draws it.
@@ -130,13 +130,13 @@ def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_hold
     else:
         honest.submit(lease)
     harness.verify_all()
-    assert harness.state.complete_sample_count == 4
+    assert harness.state.batches.complete_sample_count == 4
     check_invariants(harness.state)
 
 
 def test_only_worker_is_not_throttled_for_retries_of_one_faulty_task():
     harness = Harness(verification=VERIFICATION)
-    harness.state.step_duration_ms = 100
+    harness.state.scheduling.step_duration_ms = 100
     volunteer = harness.add_volunteer(slot_count=1)
     lease = volunteer.take_lease()
     while lease is not None:

@@ -114,7 +114,7 @@ def test_status_names_the_missing_kind(is_audit):
     volunteer.submit_samples(1)
     checks = harness.take_checks(pools=RESCORES if is_audit else AUDITS)
     harness.report_verdicts(checks.rescores or checks.audits, not is_audit)
-    harness.advance_time_while_online(2 * harness.state.step_duration_ms / 1000 + 6)
+    harness.advance_time_while_online(2 * harness.state.scheduling.step_duration_ms / 1000 + 6)
     harness.take_checks(0, 0, pools=RESCORES if is_audit else AUDITS)
     harness.advance_time()
     status, name = harness.exchange.query(GetStatus()), "audits" if is_audit else "rescores"
@@ -133,7 +133,7 @@ def test_spare_audits_need_an_idle_slot():
 def test_newcomers_get_what_the_audit_pool_can_finish_during_a_lease():
     harness = Harness(verification=VerificationSettings())
     harness.take_checks(0, 0, 1, capacity=50, host="a", pools=AUDITS)
-    harness.state.mean_lease_ms, harness.verification.audit_latency_ms = 30_000, 600
+    harness.state.scheduling.mean_lease_ms, harness.verification.audit_latency_ms = 30_000, 600
     # 50 slots finish 2,500 audits in 30 s, and half of the leases are audited.
     assert compute_probation_capacity(harness.state) == 5000
     harness.take_checks(0, 0, 2, capacity=900, host="b", pools=RESCORES)

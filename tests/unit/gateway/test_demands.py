@@ -170,6 +170,6 @@ async def test_probes_do_not_keep_the_leases_of_a_silent_worker():
         harness.advance_time(1)
         assert tracker in waiting_lists.admission.trackers
         await tracker.probe()
-    assert harness.state.sessions[volunteer.session_id].leases
+    assert harness.state.scheduling.sessions[volunteer.session_id].leases
     harness.advance_time(3)
-    assert not harness.state.sessions
+    assert not harness.state.scheduling.sessions

@@ -43,7 +43,7 @@ class WaitingFleet:
 
     async def run_until_reissue(self, reader, lease):
         """Return the milliseconds from the release."""
-        self.harness.state.mean_sample_ms, released_at_ms = 5000, self.harness.time_ms
+        self.harness.state.scheduling.mean_sample_ms, released_at_ms = 5000, self.harness.time_ms
         reader.release(lease)
         with contextlib.suppress(StopAsyncIteration):
             await self.lists.admission.run()

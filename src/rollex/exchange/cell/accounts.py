@@ -3,7 +3,8 @@
 from bisect import bisect_right
 
 from rollex.exchange.cell.enrollment_pacing import check_enrollment_debt
-from rollex.exchange.cell.state import CellState, Share, Worker
+from rollex.exchange.cell.scheduling.state import Share
+from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.cells import RANKED_ACCOUNT_COUNT, Enrollment
 from rollex.protocol.commands import (
     ImportAccounts,
@@ -62,7 +63,7 @@ def enroll_worker(state: CellState, enrollment: Enrollment) -> Worker:
 
 
 def ensure_account(state: CellState, name: str) -> Account:
-    state.shares.setdefault(name, Share())
+    state.scheduling.shares.setdefault(name, Share())
     return state.accounts.setdefault(name, Account(name, []))
 
 

@@ -2,10 +2,12 @@
 
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
-from rollex.exchange.cell.leases import abandon_sample, discard_sample
+from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXCLUDED
-from rollex.exchange.cell.sessions import end_session
-from rollex.exchange.cell.state import AbortAction, CellState, LeaseLoss, Worker
+from rollex.exchange.cell.scheduling.leases import abandon_sample, discard_sample
+from rollex.exchange.cell.scheduling.sessions import end_session
+from rollex.exchange.cell.scheduling.state import LeaseLoss
+from rollex.exchange.cell.state import CellState, Worker
 from rollex.exchange.cell.verification.audits import start_account_probation
 from rollex.exchange.cell.verification.checks import remove_check
 from rollex.protocol.commands import AddBan, RemoveBan
@@ -101,7 +103,9 @@ def set_evidence_route(state: CellState, ban_index: int, route: list[Artifact]) 
 
 def has_prepared_samples(state: CellState, query: HasPreparedSamples) -> bool:
     worker = state.workers.get(query.worker_id)
-    return worker is not None and any(key in state.prepared_ids for key in worker.sample_ids)
+    return worker is not None and any(
+        key in state.batches.prepared_ids for key in worker.sample_ids
+    )
 
 
 def has_ban_changes(state: CellState, query: ListBanChanges) -> bool:
@@ -134,14 +138,14 @@ def _rank_ban(cause: BanCause, detail: str) -> int:
 
 def _exclude_samples(state: CellState, worker: Worker) -> int:
     for session_id in list(worker.session_ids):
-        end_session(state, state.sessions[session_id], LeaseLoss.BANNED)
+        end_session(state, state.scheduling.sessions[session_id], LeaseLoss.BANNED)
     excluded_count = 0
     for sample_id in list(worker.sample_ids):
         sample = state.samples[sample_id]
         if sample.state < ACKNOWLEDGED:
             abandon_sample(state, sample, LeaseLoss.BANNED)
-        elif sample_id in state.prepared_ids:
-            state.prepared_ids[sample_id] = AbortAction.EXCLUDE
+        elif sample_id in state.batches.prepared_ids:
+            state.batches.prepared_ids[sample_id] = AbortAction.EXCLUDE
         else:
             discard_sample(state, sample, EXCLUDED)
             excluded_count += 1

@@ -2,16 +2,17 @@
 
 import msgspec
 
-from rollex.exchange.cell.admission import update_pace
-from rollex.exchange.cell.batches import resolve_batches
-from rollex.exchange.cell.claims import release_claims
-from rollex.exchange.cell.history import record_history
-from rollex.exchange.cell.leases import expire_context_only_samples
-from rollex.exchange.cell.losses import decay_worker_errors
-from rollex.exchange.cell.signal_gaps import end_signal_step
-from rollex.exchange.cell.state import CellState, GroupTemplate, OpenStep, get_run
-from rollex.exchange.cell.task_limit import count_backlog, reset_task_limit
-from rollex.exchange.cell.tasks import trim_group_flags
+from rollex.exchange.cell.batches.claims import release_claims
+from rollex.exchange.cell.batches.history import record_history
+from rollex.exchange.cell.batches.seals import resolve_batches
+from rollex.exchange.cell.batches.signal_gaps import end_signal_step
+from rollex.exchange.cell.batches.state import OpenStep
+from rollex.exchange.cell.scheduling.admission import update_pace
+from rollex.exchange.cell.scheduling.leases import expire_context_only_samples
+from rollex.exchange.cell.scheduling.losses import decay_worker_errors
+from rollex.exchange.cell.scheduling.task_limit import count_backlog, reset_task_limit
+from rollex.exchange.cell.scheduling.tasks import trim_group_flags
+from rollex.exchange.cell.state import CellState, GroupTemplate, get_run
 from rollex.exchange.cell.verification.checks import list_audit_versions, list_rescore_versions
 from rollex.exchange.cell.verification.outcomes import end_overdue_checks
 from rollex.exchange.cell.verification.volunteer_checks import cancel_late_volunteer_checks
@@ -71,7 +72,7 @@ def _follow_learner(state: CellState, view: RootView) -> None:
     max_lag = state.settings.max_lag
     could_have_context = state.run is not None and max_lag < state.settings.context_lag_limit
     if could_have_context and view.settings.max_lag > max_lag:
-        state.raised_lag_start_step = view.version + any(state.step.lag_counts)
+        state.raised_lag_start_step = view.version + any(state.batches.step.lag_counts)
     state.run, state.secret, state.settings = view.run, view.secret, view.settings
     if has_new_settings:
         reset_task_limit(state)
@@ -86,7 +87,7 @@ def _end_step(state: CellState, view: RootView) -> None:
     # A cell that was cut off from the root has missed versions, which says nothing of their pace.
     is_next_version = view.version == state.version + 1
     if view.version == 0:
-        state.initial_metrics = view.metrics
+        state.batches.initial_metrics = view.metrics
     elif is_next_version:
         update_pace(state, view.step_sample_count, view.step_wait_ms)
         decay_worker_errors(state)
@@ -95,26 +96,30 @@ def _end_step(state: CellState, view: RootView) -> None:
     weights_hash = view.weights_hashes.get(state.version + 1, b"")
     _summarize_step(state, weights_hash, view.metrics if is_next_version else {})
     record_history(state)
-    state.final_seal_at_ms = state.time_ms - view.seal_to_publication_ms
-    state.step.initial_backlog = count_backlog(state)
+    state.scheduling.final_seal_at_ms = state.time_ms - view.seal_to_publication_ms
+    state.batches.step.initial_backlog = count_backlog(state)
     _follow_checkpoint(state, view)
 
 
 def _follow_checkpoint(state: CellState, view: RootView) -> None:
     state.checkpoint_version = view.checkpoint_version
-    for batch_id in [key for key in state.batches if key.step < view.checkpoint_version]:
+    for batch_id in [
+        key for key in state.batches.committed_batches if key.step < view.checkpoint_version
+    ]:
         if _is_needed_by_backup(view, batch_id):
-            state.backup_batches[batch_id] = state.batches.pop(batch_id)
+            state.retention.backup_batches[batch_id] = state.batches.committed_batches.pop(batch_id)
         else:
-            state.covered_batches.append(state.batches.pop(batch_id))
+            state.retention.covered_batches.append(state.batches.committed_batches.pop(batch_id))
 
 
 def _follow_backups(state: CellState, view: RootView) -> None:
     """A view from before the last checkpoint may not know of the backup."""
     if view.checkpoint_version >= state.checkpoint_version:
         state.is_backup_running = bool(view.backup_step_ranges)
-        for batch_id in [k for k in state.backup_batches if not _is_needed_by_backup(view, k)]:
-            state.covered_batches.append(state.backup_batches.pop(batch_id))
+        for batch_id in [
+            k for k in state.retention.backup_batches if not _is_needed_by_backup(view, k)
+        ]:
+            state.retention.covered_batches.append(state.retention.backup_batches.pop(batch_id))
 
 
 def _is_needed_by_backup(view: RootView, batch_id: BatchId) -> bool:
@@ -122,8 +127,8 @@ def _is_needed_by_backup(view: RootView, batch_id: BatchId) -> bool:
 
 
 def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, float]) -> None:
-    step = state.step
-    state.step_summaries.append(
+    step = state.batches.step
+    state.batches.step_summaries.append(
         StepSummary(
             state.version + 1,
             weights_hash,
@@ -136,17 +141,17 @@ def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, fl
             step.split_count,
         )
     )
-    del state.step_summaries[:-_KEPT_STEP_SUMMARIES]
-    older = [item for item in state.latest_metrics.items() if item[0] not in metrics]
-    state.latest_metrics = dict([*older, *metrics.items()][-MAX_METRICS:])
-    state.step = OpenStep(started_at_ms=state.time_ms)
+    del state.batches.step_summaries[:-_KEPT_STEP_SUMMARIES]
+    older = [item for item in state.batches.latest_metrics.items() if item[0] not in metrics]
+    state.batches.latest_metrics = dict([*older, *metrics.items()][-MAX_METRICS:])
+    state.batches.step = OpenStep(started_at_ms=state.time_ms)
 
 
 def _advance_window(state: CellState, view: RootView) -> None:
     state.version, state.min_version = view.version, view.min_version
     state.min_context_version = view.min_context_version
     last_hashes, state.weights_hashes = state.weights_hashes, dict(view.weights_hashes)
-    state.searched_page_indexes.clear()
+    state.batches.searched_page_indexes.clear()
     trim_group_flags(state)
     cancel_late_volunteer_checks(state)
     end_overdue_checks(state, get_oldest_kept_version(view.min_context_version))

@@ -1,8 +1,9 @@
 """The sample state table. Every change of a sample's state goes through this module."""
 
-from rollex.exchange.cell.archive import register_sample, release_sample
-from rollex.exchange.cell.state import CellState, Group, Session, increment_count
-from rollex.exchange.cell.tasks import finish_tasks, update_completeness
+from rollex.exchange.cell.retention.archive import register_sample, release_sample
+from rollex.exchange.cell.scheduling.state import Group, Session
+from rollex.exchange.cell.scheduling.tasks import finish_tasks, update_completeness
+from rollex.exchange.cell.state import CellState, increment_count
 from rollex.protocol.samples import Sample, SampleState, get_page_index
 from rollex.protocol.seeds import KEY_BYTES
 
@@ -129,7 +130,7 @@ def verify_sample(state: CellState, sample: Sample) -> None:
     if not is_still_waiting:
         update_completeness(state, group)
     if state.version - sample.version >= state.settings.max_lag:
-        state.searched_page_indexes.pop(get_page_index(sample.sample_id), None)
+        state.batches.searched_page_indexes.pop(get_page_index(sample.sample_id), None)
 
 
 def claim_members(state: CellState, group: Group, samples: list[Sample]) -> None:

@@ -4,10 +4,10 @@ from bisect import bisect_left
 from itertools import islice
 
 from rollex.exchange.cell.accounts import rank_accounts
-from rollex.exchange.cell.admission import find_admission_block
-from rollex.exchange.cell.disk_space import count_free_bytes
-from rollex.exchange.cell.scheduling import is_leasable_version
-from rollex.exchange.cell.signal_gaps import describe_signal_gap
+from rollex.exchange.cell.batches.signal_gaps import describe_signal_gap
+from rollex.exchange.cell.retention.disk_space import count_free_bytes
+from rollex.exchange.cell.scheduling.admission import find_admission_block
+from rollex.exchange.cell.scheduling.demands import is_leasable_version
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.assignments import count_blocked_checks
 from rollex.exchange.cell.verification.checks import count_queued_rescores
@@ -35,7 +35,7 @@ _RECENT_STEP_COUNT = 10
 
 
 def get_status(state: CellState, _query: GetStatus) -> Status:
-    steps = state.step_summaries[-_RECENT_STEP_COUNT:]
+    steps = state.batches.step_summaries[-_RECENT_STEP_COUNT:]
     count = sum(sum(step.lag_counts) for step in steps)
     run, changes = state.run, state.task_schedule.changes
     return Status(
@@ -49,13 +49,13 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         max_lag_start_step=max(_find_max_lag_start_step(state), state.raised_lag_start_step),
         split_share=sum(step.split_count for step in steps) / count if count else None,
         zero_signal_share=sum(step.zero_signal_count for step in steps) / count if count else None,
-        initial_metrics=state.initial_metrics,
-        latest_metrics=state.latest_metrics,
+        initial_metrics=state.batches.initial_metrics,
+        latest_metrics=state.batches.latest_metrics,
         enrolled_worker_count=len(state.workers) - state.moved_worker_count,
-        online_worker_count=state.online_worker_count,
+        online_worker_count=state.scheduling.online_worker_count,
         banned_worker_count=sum(not ban.is_lifted for ban in state.bans),
         ban_count=len(state.bans),
-        version_spread=state.session_counts_by_version,
+        version_spread=state.scheduling.session_counts_by_version,
         last_sample_id=state.last_sample_id,
         sample_counts={value.name.lower(): state.state_counts[value] for value in SampleState},
         verifier_count=len(state.verification.verifiers),
@@ -67,8 +67,10 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         free_bytes=max(0, int(count_free_bytes(state)))
         if state.settings.retention.disk_limit_mb
         else None,
-        closed_tasks=state.closed_tasks,
-        worker_errors=sorted(state.worker_errors.values(), key=lambda error: -error.count),
+        closed_tasks=state.scheduling.closed_tasks,
+        worker_errors=sorted(
+            state.scheduling.worker_errors.values(), key=lambda error: -error.count
+        ),
         step=_describe_open_step(state),
         totals=state.totals,
         cell_index=state.cell_index,
@@ -88,7 +90,9 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
 
 
 def list_steps(state: CellState, query: ListSteps) -> list[StepSummary]:
-    return [summary for summary in state.step_summaries if summary.version > query.after_version]
+    return [
+        summary for summary in state.batches.step_summaries if summary.version > query.after_version
+    ]
 
 
 def list_workers(state: CellState, query: ListWorkers) -> list[WorkerSummary]:
@@ -143,22 +147,22 @@ def get_leaderboard(state: CellState, query: GetLeaderboard) -> list[Account]:
 
 
 def _are_samples_skipped(state: CellState) -> bool:
-    lag_counts = [summary.lag_counts for summary in state.step_summaries[-1:]]
-    has_samples = state.complete_sample_count + state.state_counts[SampleState.CLAIMED] > 0
-    return has_samples and not any(map(any, [*lag_counts, state.step.lag_counts]))
+    lag_counts = [summary.lag_counts for summary in state.batches.step_summaries[-1:]]
+    has_samples = state.batches.complete_sample_count + state.state_counts[SampleState.CLAIMED] > 0
+    return has_samples and not any(map(any, [*lag_counts, state.batches.step.lag_counts]))
 
 
 def _describe_open_step(state: CellState) -> StepProgress:
-    taken_count = sum(state.step.lag_counts) + state.state_counts[SampleState.CLAIMED]
+    taken_count = sum(state.batches.step.lag_counts) + state.state_counts[SampleState.CLAIMED]
     return StepProgress(
-        elapsed_ms=state.time_ms - state.step.started_at_ms,
-        usual_duration_ms=state.step_duration_ms,
-        available_count=taken_count + state.complete_sample_count,
+        elapsed_ms=state.time_ms - state.batches.step.started_at_ms,
+        usual_duration_ms=state.scheduling.step_duration_ms,
+        available_count=taken_count + state.batches.complete_sample_count,
         needed_count=state.settings.min_batch_samples,
         admission_block=find_admission_block(state),
         ready_session_count=sum(
             count
-            for version, count in state.session_counts_by_version.items()
+            for version, count in state.scheduling.session_counts_by_version.items()
             if is_leasable_version(state, version)
         ),
     )
@@ -170,7 +174,7 @@ def _find_max_lag_start_step(state: CellState) -> int:
     if state.totals.max_observed_lag <= max_lag:
         return 0
     # By the version that each step produces.
-    lag_counts = {summary.version: summary.lag_counts for summary in state.step_summaries}
-    lag_counts[state.version + 1] = state.step.lag_counts
+    lag_counts = {summary.version: summary.lag_counts for summary in state.batches.step_summaries}
+    lag_counts[state.version + 1] = state.batches.step.lag_counts
     versions = (version for version, counts in lag_counts.items() if len(counts) > max_lag + 1)
     return max(versions, default=min(lag_counts) - 1)

@@ -3,14 +3,12 @@
 import sys
 from collections.abc import Container
 
-from rollex.exchange.cell.batches import (
-    release_covered_batches,
-    resolve_all_batches,
-)
-from rollex.exchange.cell.claims import release_claims
-from rollex.exchange.cell.leases import expire_stale_samples
-from rollex.exchange.cell.sessions import end_session, iterate_sessions
-from rollex.exchange.cell.state import CellState, LeaseLoss, Share
+from rollex.exchange.cell.batches.claims import release_claims
+from rollex.exchange.cell.batches.seals import release_covered_batches, resolve_all_batches
+from rollex.exchange.cell.scheduling.leases import expire_stale_samples
+from rollex.exchange.cell.scheduling.sessions import end_session, iterate_sessions
+from rollex.exchange.cell.scheduling.state import LeaseLoss, SchedulingState, Share
+from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.outcomes import end_undecided_check
 from rollex.exchange.cell.verification.state import CheckId, VerificationState
 from rollex.exchange.cell.verification.timeouts import remove_verifier
@@ -49,8 +47,8 @@ def end_work_in_flight(
             if CheckId(is_audit, sample_id) not in kept_check_ids:
                 end_undecided_check(cell, is_audit, sample_id, cause)
     cell.min_version = cell.min_context_version = cell.version
-    cell.covered_batches += cell.backup_batches.values()
-    cell.backup_batches = {}
+    cell.retention.covered_batches += cell.retention.backup_batches.values()
+    cell.retention.backup_batches = {}
     release_covered_batches(cell, sys.maxsize)
 
     for staging_id in list(cell.stagings):
@@ -78,7 +76,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         cell_count=cell.cell_count,
         backup_count=cell.backup_count,
         accounts=cell.accounts,
-        shares={name: Share() for name in cell.accounts},
+        scheduling=SchedulingState(shares={name: Share() for name in cell.accounts}),
         leaderboard=cell.leaderboard,
         leaderboard_threshold=cell.leaderboard_threshold,
         workers=cell.workers,

@@ -1,13 +1,13 @@
 """The maintenance that a cell does as time passes."""
 
-from rollex.exchange.cell import (
+from rollex.exchange.cell import enrollment_pacing
+from rollex.exchange.cell.batches import seals
+from rollex.exchange.cell.retention import compaction
+from rollex.exchange.cell.scheduling import (
     admission,
-    batches,
-    compaction,
-    enrollment_pacing,
+    demands,
     leases,
     reclamation,
-    scheduling,
     sessions,
     shares,
     tasks,
@@ -35,9 +35,9 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
     timeouts.expire_assignments(state)
     delays.update_delays(state)
-    scheduling.update_unassignable_tasks(state)
-    has_more_work |= batches.consume_committed_samples(state, limit)
-    has_more_work |= batches.release_covered_batches(state, limit)
+    demands.update_unassignable_tasks(state)
+    has_more_work |= seals.consume_committed_samples(state, limit)
+    has_more_work |= seals.release_covered_batches(state, limit)
     has_more_work |= admission.enforce_retention(state, 2 * limit)
     compaction.skip_evicted_pages(state, limit)
     expire_stagings(state)

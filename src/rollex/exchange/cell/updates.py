@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.accounts import enroll_worker
 from rollex.exchange.cell.bans import ban_worker
-from rollex.exchange.cell.batches import abort_batch
-from rollex.exchange.cell.disk_space import is_checkpoint_due
+from rollex.exchange.cell.batches.seals import abort_batch
 from rollex.exchange.cell.following import follow_root
+from rollex.exchange.cell.retention.disk_space import is_checkpoint_due
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import (
     LOST_VERSIONS_PROBLEM,
@@ -32,7 +32,7 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
             _assign_id_ranges(state, view.settings.group_size)
         follow_root(state, view)
     for batch_id in update.refused_batch_ids:
-        if batch_id in state.prepared_batches:
+        if batch_id in state.batches.prepared_batches:
             abort_batch(state, batch_id)
     state.backup_count = max(state.backup_count, update.backup_count)
     if update.manifest is not None and update.revision > state.manifest_revision:
@@ -111,9 +111,13 @@ def get_run_position(state: CellState) -> RunPosition:
 
 def _assign_id_ranges(state: CellState, group_size: int) -> None:
     base_id = state.cell_index * SAMPLE_IDS_PER_CELL
-    state.last_sample_id = state.overdue_cursor = state.late_cursor = base_id
-    state.reduced_page_count = state.bundled_page_count = get_page_index(base_id + 1)
-    state.next_group_id = state.first_flagged_group_id = -(-base_id // group_size)
+    state.last_sample_id = state.scheduling.overdue_cursor = state.scheduling.late_cursor = base_id
+    state.retention.reduced_page_count = state.retention.bundled_page_count = get_page_index(
+        base_id + 1
+    )
+    state.scheduling.next_group_id = state.batches.first_flagged_group_id = -(
+        -base_id // group_size
+    )
 
 
 def _apply_enrollment(state: CellState, enrollment: Enrollment) -> None:

@@ -16,6 +16,7 @@ import msgspec
 
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.migration import (
+    cell_packages,
     disk_limit,
     early_formats,
     reservations,
@@ -35,6 +36,8 @@ _LAYOUT_STEPS: list[Callable[[Record], None]] = [
     task_changes.convert_calls_to_keys,
     disk_limit.remove_reserves,
     verification.convert_checks,
+    # Last, so that the other steps find the fields where format 5 has them.
+    cell_packages.split_cell,
 ]
 _STATE_STEPS: list[Callable[[State], None]] = [
     task_changes.reset_held_out_weights,

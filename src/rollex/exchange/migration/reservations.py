@@ -1,7 +1,7 @@
 """Format 5 disclosed a task's one seed with its lease, so no such lease may be revealed."""
 
-from rollex.exchange.cell.leases import abandon_sample
-from rollex.exchange.cell.state import LeaseLoss
+from rollex.exchange.cell.scheduling.leases import abandon_sample
+from rollex.exchange.cell.scheduling.state import LeaseLoss
 from rollex.exchange.state import State
 from rollex.protocol.samples import SampleState
 

@@ -108,7 +108,9 @@ def _sort_queues(state: CellState, is_audit: bool) -> list[QueueKey]:
     A pending audit holds its worker's later samples, so no kind may starve.
     """
     queues = state.verification.queues[is_audit]
-    window_ms = (state.settings.context_lag_limit + AUDIT_GRACE_VERSIONS) * state.step_duration_ms
+    window_ms = (
+        state.settings.context_lag_limit + AUDIT_GRACE_VERSIONS
+    ) * state.scheduling.step_duration_ms
 
     def rank_queue(key: QueueKey) -> tuple[bool, int]:
         return not key.is_disputed, next(iter(queues[key].values())) + key.kind * window_ms

@@ -12,6 +12,7 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
+from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.lifecycle import (
     ACKNOWLEDGED,
     CLAIMED,
@@ -19,7 +20,7 @@ from rollex.exchange.cell.lifecycle import (
     set_sample_state,
     verify_sample,
 )
-from rollex.exchange.cell.state import AbortAction, CellState, Worker, increment_count
+from rollex.exchange.cell.state import CellState, Worker, increment_count
 from rollex.exchange.cell.verification.checks import (
     FIRST_VOTE_KEYS,
     copy_sample,
@@ -83,8 +84,8 @@ def start_audit(
         return
     worker = state.workers[sample.worker_id]
     if sample.state is VERIFIED or sample.state is CLAIMED:
-        if (action := state.prepared_ids.get(sample_id)) is not None:
-            state.prepared_ids[sample_id] = max(action, AbortAction.AUDIT)
+        if (action := state.batches.prepared_ids.get(sample_id)) is not None:
+            state.batches.prepared_ids[sample_id] = max(action, AbortAction.AUDIT)
             return
         set_sample_state(state, sample, ACKNOWLEDGED)
         worker.unverified_ids.insert(0, sample_id)
@@ -162,7 +163,7 @@ def hold_suspected_samples(state: CellState, samples: list[Sample]) -> None:
     """Make those of `samples` unverified whose worker is in `state.verification.suspicions`."""
     for sample in reversed(samples):
         is_verified = sample.state is VERIFIED or sample.state is CLAIMED
-        is_prepared = sample.sample_id in state.prepared_ids
+        is_prepared = sample.sample_id in state.batches.prepared_ids
         if is_verified and not is_prepared and sample.worker_id in state.verification.suspicions:
             set_sample_state(state, sample, ACKNOWLEDGED)
             state.workers[sample.worker_id].unverified_ids.insert(0, sample.sample_id)

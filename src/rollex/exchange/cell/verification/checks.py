@@ -140,7 +140,7 @@ def list_suspected_batch_ids(state: CellState) -> list[BatchId]:
     suspicions = state.verification.suspicions
     return [
         batch_id
-        for batch_id, batch in (state.prepared_batches.items() if suspicions else ())
+        for batch_id, batch in (state.batches.prepared_batches.items() if suspicions else ())
         if any(s.worker_id in suspicions for s in state.samples.find_all(batch.sample_ids))
     ]
 

@@ -83,7 +83,7 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
     One worker must not suffice, since a payload decides how long and how often it is scored.
     """
     verification = state.verification
-    cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_BACKLOG_AGE_MS)
+    cutoff_ms = state.time_ms - max(state.scheduling.step_duration_ms, _MIN_BACKLOG_AGE_MS)
     is_overdue = any(_iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms))
     if is_overdue or is_audit:
         return is_overdue
@@ -95,7 +95,7 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
         for key, queue in verification.queues[False].items()
         if not key.is_disputed and hosts.difference(key.voted_hosts)
     )
-    worker_ids, limit = set(), min(state.online_worker_count // 2, _MAX_DELAYED_WORKERS)
+    worker_ids, limit = set(), min(state.scheduling.online_worker_count // 2, _MAX_DELAYED_WORKERS)
     for times_ms in chain(held, queued):
         for check in map(verification.rescores.get, _iterate_older_ids(times_ms, cutoff_ms)):
             # A rescore has a copy only if it is suspected or its sample has ended.
@@ -110,7 +110,9 @@ def _update_delayed_workers(state: CellState) -> None:
     """A long check holds a worker's samples, and so their groups. Others replace those."""
     verification = state.verification
     long_audit_ms = _LONG_AUDIT_TO_LATENCY_RATIO * verification.audit_latency_ms
-    cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms)
+    cutoff_ms = state.time_ms - max(
+        state.scheduling.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms
+    )
     delayed = takewhile(lambda item: item[1] < cutoff_ms, verification.delayed_checks.items())
     worker_ids = {
         verification.get_checks(is_audit)[sample_id].worker_id: None
@@ -127,7 +129,9 @@ def _update_delayed_workers(state: CellState) -> None:
         if sample.state is ACKNOWLEDGED
     }
     verification.delayed_worker_ids = worker_ids
-    verification.delayed_task_count = sum(state.groups[key].unfinished_count for key in group_ids)
+    verification.delayed_task_count = sum(
+        state.scheduling.groups[key].unfinished_count for key in group_ids
+    )
 
 
 def _iterate_older_ids(times_ms: dict[int, int], cutoff_ms: float) -> Iterator[int]:

@@ -4,10 +4,10 @@ from itertools import takewhile
 
 from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
-from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, EXPIRED, REJECTED
+from rollex.exchange.cell.scheduling.leases import discard_sample
+from rollex.exchange.cell.scheduling.throttling import record_loss
 from rollex.exchange.cell.state import CellState, increment_count
-from rollex.exchange.cell.throttling import record_loss
 from rollex.exchange.cell.verification.audits import (
     advance_worker,
     hold_for_spare_capacity,
@@ -31,7 +31,7 @@ def find_unsealed_sample(state: CellState, sample_id: int) -> Sample | None:
     sample = state.samples.get(sample_id)
     if sample is None or sample.state is ACKNOWLEDGED:
         return sample
-    is_open = ACKNOWLEDGED < sample.state <= CLAIMED and sample_id not in state.prepared_ids
+    is_open = ACKNOWLEDGED < sample.state <= CLAIMED and sample_id not in state.batches.prepared_ids
     return sample if is_open else None
 
 

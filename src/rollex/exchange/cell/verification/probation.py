@@ -21,14 +21,20 @@ def compute_probation_capacity(state: CellState) -> int:
     That limit falls to 0 as the queue grows to one step's audits.
     """
     slot_count = _count_audit_slots(state)
-    free_share = 1 - _count_queued(state) / _count_audits(state, slot_count, state.step_duration_ms)
-    limit = _LEASES_PER_AUDIT * _count_audits(state, slot_count, state.mean_lease_ms) * free_share
-    return max(0, round(limit) - state.probation_lease_count)
+    free_share = 1 - _count_queued(state) / _count_audits(
+        state, slot_count, state.scheduling.step_duration_ms
+    )
+    limit = (
+        _LEASES_PER_AUDIT
+        * _count_audits(state, slot_count, state.scheduling.mean_lease_ms)
+        * free_share
+    )
+    return max(0, round(limit) - state.scheduling.probation_lease_count)
 
 
 def compute_audit_headroom(state: CellState) -> float:
     """Return how many more audits above the floor may be queued."""
-    limit = _count_audits(state, _count_audit_slots(state), state.step_duration_ms)
+    limit = _count_audits(state, _count_audit_slots(state), state.scheduling.step_duration_ms)
     return limit - _count_queued(state)
 
 

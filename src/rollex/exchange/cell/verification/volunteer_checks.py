@@ -7,10 +7,15 @@ nothing by agreeing.
 
 from itertools import islice
 
-from rollex.exchange.cell.leases import cancel_volunteer_check, end_volunteer_check, hold_lease
 from rollex.exchange.cell.lifecycle import DUPLICATE, create_sample, set_sample_state
-from rollex.exchange.cell.state import CellState, Session, increment_count
-from rollex.exchange.cell.tasks import can_run_group
+from rollex.exchange.cell.scheduling.leases import (
+    cancel_volunteer_check,
+    end_volunteer_check,
+    hold_lease,
+)
+from rollex.exchange.cell.scheduling.state import Session
+from rollex.exchange.cell.scheduling.tasks import can_run_group
+from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.samples import Sample
@@ -80,7 +85,9 @@ def cancel_late_volunteer_checks(state: CellState) -> None:
 
 def cancel_overdue_volunteer_checks(state: CellState) -> None:
     """A check holds its worker's later samples, so it can stop the versions that would end it."""
-    timeout_ms = max(_MIN_CHECK_TIMEOUT_MS, _TIMEOUT_TO_SAMPLE_TIME_RATIO * state.mean_sample_ms)
+    timeout_ms = max(
+        _MIN_CHECK_TIMEOUT_MS, _TIMEOUT_TO_SAMPLE_TIME_RATIO * state.scheduling.mean_sample_ms
+    )
     while state.verification.volunteer_checks:
         sample_id, check_id = next(iter(state.verification.volunteer_checks.items()))
         if state.time_ms - state.samples[check_id].leased_at_ms <= timeout_ms:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
-from rollex.exchange.cell.baselines import build_scorer_key, list_set_stops
+from rollex.exchange.cell.batches.baselines import build_scorer_key, list_set_stops
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification import outcomes
 from rollex.exchange.cell.verification.audits import start_requested_audit, suspect_worker

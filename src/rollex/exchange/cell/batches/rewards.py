@@ -1,7 +1,9 @@
 """The reward statistics of a group, over all of its members that are known at a seal."""
 
+from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
-from rollex.exchange.cell.state import AbortAction, CellState, Group
+from rollex.exchange.cell.scheduling.state import Group
+from rollex.exchange.cell.state import CellState
 from rollex.protocol.rewards import add_rewards
 from rollex.protocol.samples import GroupStatistics, Sample
 
@@ -31,7 +33,7 @@ def record_rewards(
     """Call before `members` are consumed."""
     if len(members) < group.unfinished_count:
         if is_split(group, baseline):
-            state.step.split_count += len(members)
+            state.batches.step.split_count += len(members)
         elif baseline != group.fixed_baseline:
             others = list_other_members(state, group, members)
             if len(members) + len(others) == group.unfinished_count:
@@ -48,5 +50,5 @@ def list_other_members(state: CellState, group: Group, members: list[Sample]) ->
         for s in holders
         if s.state in (VERIFIED, CLAIMED)
         and state.is_fresh(s)
-        and state.prepared_ids.get(s.sample_id) is not AbortAction.EXCLUDE
+        and state.batches.prepared_ids.get(s.sample_id) is not AbortAction.EXCLUDE
     ]

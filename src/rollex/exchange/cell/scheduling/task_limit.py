@@ -9,7 +9,8 @@ journal/capacity-loss.md).
 import math
 
 from rollex.exchange.cell.lifecycle import CLAIMED, CONSUMED
-from rollex.exchange.cell.state import CellState, Session
+from rollex.exchange.cell.scheduling.state import Session
+from rollex.exchange.cell.state import CellState
 
 # The share of a step that may stay ready. A step that is not full gets the higher share, so that
 # samples that arrive during its last seal are not taken for an oversupply.
@@ -36,12 +37,12 @@ _SPEED_WEIGHT = 1 / 512
 
 
 def compute_task_limit(state: CellState) -> float:
-    return state.task_limit or _compute_initial_limit(state)
+    return state.scheduling.task_limit or _compute_initial_limit(state)
 
 
 def count_active_tasks(state: CellState) -> int:
     """Groups that wait for a session with tools do not count, so other sets can replace them."""
-    return max(0, state.unfinished_task_count - state.unassignable_task_count)
+    return max(0, state.scheduling.unfinished_task_count - state.scheduling.unassignable_task_count)
 
 
 def is_task_limit_reached(state: CellState) -> bool:
@@ -53,7 +54,10 @@ def is_task_limit_reached(state: CellState) -> bool:
     if task_count < (limit := compute_task_limit(state)):
         return False
     # What one rank has sealed or claimed is of no use to another.
-    if not state.task_limit or state.complete_sample_count >= state.settings.min_batch_samples:
+    if (
+        not state.scheduling.task_limit
+        or state.batches.complete_sample_count >= state.settings.min_batch_samples
+    ):
         return True
     return task_count >= _add_missed_tasks(state, limit)
 
@@ -65,12 +69,16 @@ def is_held_by_long_audit(state: CellState, worker_id: int) -> bool:
 
 
 def count_backlog(state: CellState) -> int:
-    return state.complete_sample_count + state.state_counts[CLAIMED] - len(state.prepared_ids)
+    return (
+        state.batches.complete_sample_count
+        + state.state_counts[CLAIMED]
+        - len(state.batches.prepared_ids)
+    )
 
 
 def record_backlog(state: CellState) -> None:
     """Call after each seal."""
-    backlog, step = count_backlog(state), state.step
+    backlog, step = count_backlog(state), state.batches.step
     step.min_backlog = backlog if step.min_backlog is None else min(backlog, step.min_backlog)
 
 
@@ -79,9 +87,11 @@ def record_speed(state: CellState, session: Session) -> None:
     if session.lacks_tools:
         # It cannot replace a slower session, so it must put none on standby.
         return
-    mean = state.mean_tokens_per_ms or session.tokens_per_ms
+    mean = state.scheduling.mean_tokens_per_ms or session.tokens_per_ms
     deviation = session.tokens_per_ms - mean
-    state.mean_tokens_per_ms = mean + _SPEED_WEIGHT * (deviation if deviation < mean else mean)
+    state.scheduling.mean_tokens_per_ms = mean + _SPEED_WEIGHT * (
+        deviation if deviation < mean else mean
+    )
 
 
 def is_on_standby(state: CellState, session: Session) -> bool:
@@ -89,31 +99,35 @@ def is_on_standby(state: CellState, session: Session) -> bool:
 
     Speed is per token and a task is drawn without regard to it, so short samples gain nothing.
     """
-    standby_tokens_per_ms = state.standby_speed_ratio * state.mean_tokens_per_ms
+    standby_tokens_per_ms = (
+        state.scheduling.standby_speed_ratio * state.scheduling.mean_tokens_per_ms
+    )
     if not 0 < session.tokens_per_ms < standby_tokens_per_ms or is_step_overdue(state):
         return False
     slowness = min(1.0, standby_tokens_per_ms / session.tokens_per_ms - 1)
-    margin = _SLOW_SESSION_MARGIN * min(state.task_limit, state.last_consumed_count)
-    limit = state.task_limit - margin * slowness
+    margin = _SLOW_SESSION_MARGIN * min(
+        state.scheduling.task_limit, state.scheduling.last_consumed_count
+    )
+    limit = state.scheduling.task_limit - margin * slowness
     # Open tasks do not count: with every session on standby, they would stay open.
     return sum(state.state_counts[:CONSUMED]) >= max(limit, state.settings.min_batch_samples)
 
 
 def reset_task_limit(state: CellState) -> None:
-    state.samples_per_step = state.settings.max_batch_samples
-    state.task_limit, state.standby_speed_ratio = 0, 0.0
+    state.scheduling.samples_per_step = state.settings.max_batch_samples
+    state.scheduling.task_limit, state.scheduling.standby_speed_ratio = 0, 0.0
 
 
 def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> None:
     """Call at the end of each step, whose learner waited `wait_ms` and took `total_count`."""
-    step, settings = state.step, state.settings
-    state.samples_per_step = capacity = settings.max_batch_samples
+    step, settings = state.batches.step, state.settings
+    state.scheduling.samples_per_step = capacity = settings.max_batch_samples
     limit, consumed_count = compute_task_limit(state), sum(step.lag_counts)
     if step.min_backlog is None or consumed_count == 0:
         return
-    state.training_ms = state.time_ms - step.started_at_ms - wait_ms
-    state.last_consumed_count = consumed_count
-    if not state.task_limit:
+    state.scheduling.training_ms = state.time_ms - step.started_at_ms - wait_ms
+    state.scheduling.last_consumed_count = consumed_count
+    if not state.scheduling.task_limit:
         # Every cell starts with the whole initial limit, since its share of the fleet is unknown.
         limit *= max(consumed_count / total_count, 1 / state.cell_count)
     spare_count, fill = step.min_backlog, total_count / capacity
@@ -145,42 +159,48 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
         limit = max(limit, _add_missed_tasks(state, used_limit))
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
-    state.task_limit = max(min_limit, round(min(limit, max_limit)))
+    state.scheduling.task_limit = max(min_limit, round(min(limit, max_limit)))
 
 
 def _add_missed_tasks(state: CellState, limit: float) -> float:
     """Add to `limit` what the learner would have taken since the open step was due to end."""
-    settings, sample_ms = state.settings, state.mean_sample_ms
+    settings, sample_ms = state.settings, state.scheduling.mean_sample_ms
     # Faster steps would make too many tokens stale, however little time the learner needs.
     min_step_ms = sample_ms * max(
         _WINDOW_SAMPLE_DURATIONS / (settings.context_lag_limit + 1), 1 / (settings.max_lag + 1)
     )
-    step_ms = max(state.training_ms, min_step_ms, _MIN_STEP_MS)
-    late_step_count = (state.time_ms - state.step.started_at_ms) / step_ms - 1
+    step_ms = max(state.scheduling.training_ms, min_step_ms, _MIN_STEP_MS)
+    late_step_count = (state.time_ms - state.batches.step.started_at_ms) / step_ms - 1
     if late_step_count <= 0 or not settings.max_lag:
         return limit
     # More tasks would only queue until they are stale, unless their samples take that long.
     max_step_count = max(2, settings.max_lag - 1, 1 + _TASK_SAMPLE_DURATIONS * sample_ms / step_ms)
-    raised_limit = limit + state.last_consumed_count * late_step_count
-    return max(limit, min(raised_limit, max_step_count * state.samples_per_step))
+    raised_limit = limit + state.scheduling.last_consumed_count * late_step_count
+    return max(limit, min(raised_limit, max_step_count * state.scheduling.samples_per_step))
 
 
 def _adapt_standby_speed(state: CellState, limit: float) -> None:
     """Raise the standby speed while faster sessions fill `limit`, and lower it otherwise."""
-    ratio, unused_share = state.standby_speed_ratio, 1 - count_active_tasks(state) / limit
+    ratio, unused_share = (
+        state.scheduling.standby_speed_ratio,
+        1 - count_active_tasks(state) / limit,
+    )
     if unused_share > 0:
         error = _TARGET_UNUSED_SHARE - unused_share
         ratio += error if error > 0 else _STANDBY_RELEASE_GAIN * error
     else:
         # The size of the excess demand is unknown. If it took only one step, it is large.
         ratio = (1 + ratio) / 2 if state.version > 0 else 1.0
-    state.standby_speed_ratio = min(1.0, max(0.0, ratio))
+    state.scheduling.standby_speed_ratio = min(1.0, max(0.0, ratio))
 
 
 def is_step_overdue(state: CellState) -> bool:
-    return state.time_ms - state.step.started_at_ms > _OVERDUE_STEP_FACTOR * state.step_duration_ms
+    return (
+        state.time_ms - state.batches.step.started_at_ms
+        > _OVERDUE_STEP_FACTOR * state.scheduling.step_duration_ms
+    )
 
 
 def _compute_initial_limit(state: CellState) -> float:
     # Half the version window, which leaves the other half for long samples.
-    return max(1.0, (state.settings.max_lag + 1) / 2) * state.samples_per_step
+    return max(1.0, (state.settings.max_lag + 1) / 2) * state.scheduling.samples_per_step

@@ -17,54 +17,65 @@ def get_blob_limit_bytes(settings: RunSettings) -> float:
 
 def count_free_bytes(state: CellState) -> float:
     """Return the space for new leases."""
-    files = state.file_use
+    files = state.retention.file_use
     reserved_bytes = max(0, files.reserved_bytes + files.growth_bytes - files.upload_bytes)
     return _count_unused_bytes(state) - reserved_bytes
 
 
 def count_available_bytes(state: CellState) -> float:
     """Return the free space once backups and uploads have ended. Nothing is evicted for those."""
-    files, batches = state.file_use, (*state.covered_batches, *state.backup_batches.values())
-    covered_bytes = sum(len(batch.sample_ids) for batch in batches) * state.mean_payload_size
+    files, batches = (
+        state.retention.file_use,
+        (*state.retention.covered_batches, *state.retention.backup_batches.values()),
+    )
+    covered_bytes = (
+        sum(len(batch.sample_ids) for batch in batches) * state.retention.mean_payload_size
+    )
     transient_bytes = covered_bytes + files.upload_bytes + files.reader_bytes
     return _count_unused_bytes(state) + transient_bytes - files.reserved_bytes
 
 
 def estimate_spare_bytes(state: CellState) -> float:
     """Return the available space with nothing evictable, and only one minimal step unconsumed."""
-    stored_count = sum(state.state_counts[ACKNOWLEDGED:CONSUMED]) - len(state.prepared_ids)
+    stored_count = sum(state.state_counts[ACKNOWLEDGED:CONSUMED]) - len(state.batches.prepared_ids)
     live_count = stored_count + _count_pending_tasks(state)
-    backlog_bytes = live_count * state.mean_payload_size - estimate_step_bytes(state)
+    backlog_bytes = live_count * state.retention.mean_payload_size - estimate_step_bytes(state)
     return count_available_bytes(state) + backlog_bytes + count_evictable_bytes(state)
 
 
 def count_evictable_bytes(state: CellState) -> int:
-    return state.file_use.optional_bytes + count_protected_bytes(state)
+    return state.retention.file_use.optional_bytes + count_protected_bytes(state)
 
 
 def count_protected_bytes(state: CellState) -> int:
     """Return the size of what can be evicted but not replaced."""
-    return state.file_use.protected_bytes + state.evidence_payload_bytes
+    return state.retention.file_use.protected_bytes + state.retention.evidence_payload_bytes
 
 
 def count_record_bytes(state: CellState) -> int:
-    return state.blobs.permanent_bytes - state.evidence_payload_bytes
+    return state.blobs.permanent_bytes - state.retention.evidence_payload_bytes
 
 
 def estimate_step_bytes(state: CellState) -> float:
-    return state.settings.min_batch_samples * state.mean_payload_size
+    return state.settings.min_batch_samples * state.retention.mean_payload_size
 
 
 def estimate_sealed_bytes(state: CellState) -> float:
-    return sum(len(batch.sample_ids) for batch in state.batches.values()) * state.mean_payload_size
+    return (
+        sum(len(batch.sample_ids) for batch in state.batches.committed_batches.values())
+        * state.retention.mean_payload_size
+    )
 
 
 def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
     """Return the size of the cell's records and of its even share of a minimal step."""
     record_bytes: float = count_record_bytes(state)
-    if state.reduced_page_count in state.archived_pages:
+    if state.retention.reduced_page_count in state.retention.archived_pages:
         record_bytes = min(record_bytes, get_blob_limit_bytes(settings) * RECORD_SHARE_OF_BLOBS)
-    return record_bytes + settings.min_batch_samples / state.cell_count * state.mean_payload_size
+    return (
+        record_bytes
+        + settings.min_batch_samples / state.cell_count * state.retention.mean_payload_size
+    )
 
 
 def is_checkpoint_due(state: CellState, route_bytes: int = 0, added_bytes: int = 0) -> bool:
@@ -72,7 +83,7 @@ def is_checkpoint_due(state: CellState, route_bytes: int = 0, added_bytes: int =
 
     It releases the sealed batches and `route_bytes`. The next version needs `added_bytes`.
     """
-    spare_bytes = estimate_spare_bytes(state) - added_bytes - state.file_use.growth_bytes
+    spare_bytes = estimate_spare_bytes(state) - added_bytes - state.retention.file_use.growth_bytes
     spare_bytes = max(spare_bytes - count_protected_bytes(state), spare_bytes / 2, 0)
     return estimate_sealed_bytes(state) + route_bytes > spare_bytes
 
@@ -90,20 +101,23 @@ def describe_disk_use(state: CellState) -> CellDiskUse:
 
 def count_evidence_payloads(state: CellState, limit: int) -> bool:
     """Make the payloads of up to `limit` new bans evictable, and return whether bans remain."""
-    payloads, start = state.evidence_payload_sizes, state.counted_ban_count
+    payloads, start = state.retention.evidence_payload_sizes, state.retention.counted_ban_count
     for ban in state.bans[start : start + limit]:
-        state.counted_ban_count += 1
+        state.retention.counted_ban_count += 1
         if ban.evidence is not None:
             digest = ban.evidence.sample.payload_digest
             if (size := state.blobs.permanent.get(digest)) is not None:
                 # Several bans may have one payload, which then stays as long as the latest's would.
-                state.evidence_payload_bytes += size - payloads.pop(digest, 0)
+                state.retention.evidence_payload_bytes += size - payloads.pop(digest, 0)
                 payloads[digest] = size
-    return state.counted_ban_count < len(state.bans)
+    return state.retention.counted_ban_count < len(state.bans)
 
 
 def _count_unused_bytes(state: CellState) -> float:
-    blobs, pending_bytes = state.blobs, _count_pending_tasks(state) * state.mean_payload_size
+    blobs, pending_bytes = (
+        state.blobs,
+        _count_pending_tasks(state) * state.retention.mean_payload_size,
+    )
     used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + pending_bytes
     return get_blob_limit_bytes(state.settings) - used_bytes
 
@@ -112,4 +126,6 @@ def _count_pending_tasks(state: CellState) -> int:
     """Their payloads arrive whether or not more groups open, also if a task is leased again."""
     counts = state.state_counts
     stored_count = sum(counts[ACKNOWLEDGED:CONSUMED])
-    return max(counts[LEASED] + counts[COMMITTED], state.unfinished_task_count - stored_count)
+    return max(
+        counts[LEASED] + counts[COMMITTED], state.scheduling.unfinished_task_count - stored_count
+    )

@@ -18,7 +18,7 @@ def register_sample(state: CellState, sample: Sample, page_index: int) -> None:
     """Store a new sample, whose ID follows the previous one's."""
     if page_index not in state.samples.pages:
         state.samples.pages[page_index] = []
-        state.page_reference_counts[page_index] = SAMPLES_PER_ARCHIVE_PAGE
+        state.retention.page_reference_counts[page_index] = SAMPLES_PER_ARCHIVE_PAGE
     state.samples.pages[page_index].append(sample)
 
 
@@ -39,23 +39,23 @@ def release_consumed_samples(state: CellState, sample_ids: list[int]) -> None:
 
 
 def _release_references(state: CellState, page_index: int, count: int) -> None:
-    if reference_count := state.page_reference_counts[page_index] - count:
-        state.page_reference_counts[page_index] = reference_count
+    if reference_count := state.retention.page_reference_counts[page_index] - count:
+        state.retention.page_reference_counts[page_index] = reference_count
     else:
-        del state.page_reference_counts[page_index]
-        state.finished_page_indexes.append(page_index)
+        del state.retention.page_reference_counts[page_index]
+        state.retention.finished_page_indexes.append(page_index)
 
 
 def list_finished_pages(state: CellState, query: ListFinishedPages) -> list[int]:
-    return state.finished_page_indexes[: query.limit]
+    return state.retention.finished_page_indexes[: query.limit]
 
 
 def archive_page(state: CellState, command: ArchivePage) -> None:
-    if command.page_index not in state.finished_page_indexes:
+    if command.page_index not in state.retention.finished_page_indexes:
         return
     store_page(state, command.page_index, command.upload)
-    state.archive_times_ms[command.page_index] = state.time_ms
-    state.finished_page_indexes.remove(command.page_index)
+    state.retention.archive_times_ms[command.page_index] = state.time_ms
+    state.retention.finished_page_indexes.remove(command.page_index)
     del state.samples.pages[command.page_index]
 
 
@@ -64,17 +64,19 @@ def store_page(state: CellState, page_index: int, upload: Upload) -> None:
     if len(upload.blobs) != 1:
         raise RefusedError(Reason.MALFORMED, f"a page is one blob, not {len(upload.blobs)}")
     state.blobs.check_receipts(upload.receipts, state.time_ms)
-    if page_index in state.archived_pages:
-        state.blobs.remove_permanent(state.archived_pages[page_index])
+    if page_index in state.retention.archived_pages:
+        state.blobs.remove_permanent(state.retention.archived_pages[page_index])
     digest, size = upload.blobs[0]
     state.blobs.keep_forever(digest, size)
-    state.archived_pages[page_index] = digest
+    state.retention.archived_pages[page_index] = digest
 
 
 def can_read_samples(state: CellState, query: ReadSamples) -> bool:
     """Return False while a sample has aged out or is sealed, but no tick has recorded that yet."""
-    for batch_id, offset in state.consumed_offsets.items():
-        if not set(query.sample_ids).isdisjoint(state.batches[batch_id].sample_ids[offset:]):
+    for batch_id, offset in state.batches.consumed_offsets.items():
+        if not set(query.sample_ids).isdisjoint(
+            state.batches.committed_batches[batch_id].sample_ids[offset:]
+        ):
             return False
     return not any(
         not state.is_fresh(sample) and SampleState.ACKNOWLEDGED <= sample.state < _CONSUMED
@@ -90,6 +92,7 @@ def read_samples(
     if len(samples) == len(query.sample_ids):
         return samples
     return [
-        state.samples.get(sample_id) or state.archived_pages.get(get_page_index(sample_id))
+        state.samples.get(sample_id)
+        or state.retention.archived_pages.get(get_page_index(sample_id))
         for sample_id in query.sample_ids
     ]

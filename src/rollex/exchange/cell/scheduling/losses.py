@@ -2,16 +2,17 @@
 
 import re
 
-from rollex.exchange.cell.placement import are_samples_long
-from rollex.exchange.cell.shares import get_share, get_supply_count
-from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share, TaskWorkerPairs, Worker
-from rollex.exchange.cell.throttling import (
+from rollex.exchange.cell.scheduling.placement import are_samples_long
+from rollex.exchange.cell.scheduling.shares import get_share, get_supply_count
+from rollex.exchange.cell.scheduling.state import Group, LeaseLoss, Share, TaskWorkerPairs
+from rollex.exchange.cell.scheduling.throttling import (
     get_fleet_window,
     is_outage,
     is_reliable,
     record_fleet_timeout,
     record_loss,
 )
+from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.records import WorkerError
 from rollex.protocol.samples import Sample, SampleState
 
@@ -102,7 +103,7 @@ def settle_reported_failures(state: CellState, group: Group, task_id: int) -> No
 
 def record_worker_error(state: CellState, detail: str) -> None:
     """Count `detail` with the errors that differ from it only in their numbers."""
-    errors, pattern = state.worker_errors, _NUMBER.sub("0", detail)
+    errors, pattern = state.scheduling.worker_errors, _NUMBER.sub("0", detail)
     if pattern not in errors and len(errors) >= _MAX_WORKER_ERRORS:
         del errors[min(errors, key=lambda key: errors[key].count)]
     error = errors.setdefault(pattern, WorkerError(detail, 0, 0))
@@ -113,17 +114,20 @@ def record_worker_error(state: CellState, detail: str) -> None:
 def decay_worker_errors(state: CellState) -> None:
     """Call for each version. While training is stopped, the errors that explain it remain."""
     if state.version % _VERSIONS_PER_ERROR_HALVING == 0:
-        for error in state.worker_errors.values():
+        for error in state.scheduling.worker_errors.values():
             error.count //= 2
-        state.worker_errors = {
-            key: error for key, error in state.worker_errors.items() if error.count
+        state.scheduling.worker_errors = {
+            key: error for key, error in state.scheduling.worker_errors.items() if error.count
         }
 
 
 def _is_explained_by_outage(state: CellState, share: Share) -> bool:
     """An account's timeouts indicate an outage only up to its share of the fleet's deliveries."""
     excess_count = share.loss_count - _BASE_LOSS_COUNT
-    if excess_count * state.fleet_delivery_count <= share.delivery_count * get_fleet_window(state):
+    if (
+        excess_count * state.scheduling.fleet_delivery_count
+        <= share.delivery_count * get_fleet_window(state)
+    ):
         record_fleet_timeout(state)
     return is_outage(state)
 
@@ -144,16 +148,16 @@ def _record_failure(state: CellState, worker: Worker, sample: Sample) -> bool:
     accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
     if any(worker.account in accounts for accounts in accounts_by_task.values()):
         return True
-    share = state.shares[worker.account]
+    share = state.scheduling.shares[worker.account]
     share.failed_group_count += 1
     return share.failed_group_count <= _MAX_CONSECUTIVE_FAILED_GROUPS and (
-        state.online_worker_count == 1
+        state.scheduling.online_worker_count == 1
         or (worker.acknowledged_count > 0 and not _can_others_retry(state, (worker.account,)))
     )
 
 
 def _can_others_retry(state: CellState, failed_accounts: tuple[str, ...]) -> bool:
-    other_count = state.fleet_supply_count
+    other_count = state.scheduling.fleet_supply_count
     for account in failed_accounts:
-        other_count -= get_supply_count(state, state.shares[account])
-    return other_count > _MIN_RETRY_DELIVERY_SHARE * state.fleet_supply_count
+        other_count -= get_supply_count(state, state.scheduling.shares[account])
+    return other_count > _MIN_RETRY_DELIVERY_SHARE * state.scheduling.fleet_supply_count

@@ -4,8 +4,8 @@ A page's retained payloads are merged into bundles while there are too many sing
 are reduced while they use too much of the disk limit. See journal/long-runs.md.
 """
 
-from rollex.exchange.cell.archive import store_page
-from rollex.exchange.cell.disk_space import (
+from rollex.exchange.cell.retention.archive import store_page
+from rollex.exchange.cell.retention.disk_space import (
     RECORD_SHARE_OF_BLOBS,
     count_record_bytes,
     get_blob_limit_bytes,
@@ -17,22 +17,25 @@ from rollex.protocol.queries import Compaction, GetCompaction, ListBundles
 
 
 def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None:
-    blobs, pages = state.blobs, state.archived_pages
+    blobs, pages = state.blobs, state.retention.archived_pages
     has_excess_payloads = blobs.retained_count > state.settings.retention.max_unbundled_payloads
-    if has_excess_payloads and (index := state.bundled_page_count) in pages:
+    if has_excess_payloads and (index := state.retention.bundled_page_count) in pages:
         return Compaction(index, pages[index], is_reduction=False)
     has_excess_records = not state.is_backup_running and (
         count_record_bytes(state) > get_blob_limit_bytes(state.settings) * RECORD_SHARE_OF_BLOBS
     )
     # A reduced record lacks the digest by which a single payload is read.
-    if has_excess_records and (index := state.reduced_page_count) < state.bundled_page_count:
+    if (
+        has_excess_records
+        and (index := state.retention.reduced_page_count) < state.retention.bundled_page_count
+    ):
         return Compaction(index, pages[index], is_reduction=True)
     return None
 
 
 def bundle_payloads(state: CellState, command: BundlePayloads) -> None:
     index = command.page_index
-    if index != state.bundled_page_count or index not in state.archived_pages:
+    if index != state.retention.bundled_page_count or index not in state.retention.archived_pages:
         return
     check_uploads(state, command.uploads)
     sizes = dict(blob for upload in command.uploads for blob in upload.blobs)
@@ -43,10 +46,14 @@ def bundle_payloads(state: CellState, command: BundlePayloads) -> None:
 
 
 def reduce_page(state: CellState, command: ReducePage) -> None:
-    is_next_page = command.page_index == state.reduced_page_count < state.bundled_page_count
+    is_next_page = (
+        command.page_index
+        == state.retention.reduced_page_count
+        < state.retention.bundled_page_count
+    )
     if is_next_page and not state.is_backup_running:
         store_page(state, command.page_index, command.upload)
-        state.reduced_page_count += 1
+        state.retention.reduced_page_count += 1
 
 
 def list_bundles(state: CellState, query: ListBundles) -> list[bytes]:
@@ -56,8 +63,10 @@ def list_bundles(state: CellState, query: ListBundles) -> list[bytes]:
 def skip_evicted_pages(state: CellState, limit: int) -> None:
     """Pass over up to `limit` pages that need no bundle, because their payloads are deleted."""
     oldest_ms = state.blobs.find_oldest_retention_ms()
-    for index in range(state.bundled_page_count, state.bundled_page_count + limit):
-        if index not in state.archived_pages:
+    for index in range(
+        state.retention.bundled_page_count, state.retention.bundled_page_count + limit
+    ):
+        if index not in state.retention.archived_pages:
             return
         if oldest_ms is not None and oldest_ms <= _get_archive_time_ms(state, index):
             return
@@ -66,12 +75,12 @@ def skip_evicted_pages(state: CellState, limit: int) -> None:
 
 def _get_archive_time_ms(state: CellState, page_index: int) -> int:
     """For a page that 0.4.0 archived, return an upper bound."""
-    times_ms = state.archive_times_ms
+    times_ms = state.retention.archive_times_ms
     if page_index in times_ms:
         return times_ms[page_index]
     return next(iter(times_ms.values()), state.time_ms)
 
 
 def _advance_bundled_pages(state: CellState) -> None:
-    state.archive_times_ms.pop(state.bundled_page_count, None)
-    state.bundled_page_count += 1
+    state.retention.archive_times_ms.pop(state.retention.bundled_page_count, None)
+    state.retention.bundled_page_count += 1

@@ -10,8 +10,10 @@ from functools import lru_cache
 
 from blake3 import blake3
 
-from rollex.exchange.cell.rewards import is_split, list_other_members
-from rollex.exchange.cell.state import CellState, FirstPart, Group, get_run
+from rollex.exchange.cell.batches.rewards import is_split, list_other_members
+from rollex.exchange.cell.batches.state import FirstPart
+from rollex.exchange.cell.scheduling.state import Group
+from rollex.exchange.cell.state import CellState, get_run
 from rollex.protocol.batches import BatchContents
 from rollex.protocol.rewards import (
     Baseline,
@@ -55,7 +57,7 @@ def add_baselines(
 def discard_unsealed_first_part(state: CellState, group: Group) -> None:
     """Call after an abort, so that a group of which no member is sealed can still become whole."""
     is_unconsumed = group.first_part is not None and not group.statistics.count
-    if is_unconsumed and state.prepared_ids.keys().isdisjoint(group.holder_ids):
+    if is_unconsumed and state.batches.prepared_ids.keys().isdisjoint(group.holder_ids):
         group.first_part = None
 
 

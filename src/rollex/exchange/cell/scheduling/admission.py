@@ -1,18 +1,18 @@
 """Admission control: issue only the work that can be verified, stored and trained on in time."""
 
-from rollex.exchange.cell.disk_space import (
+from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
+from rollex.exchange.cell.retention.disk_space import (
     count_free_bytes,
     estimate_step_bytes,
     get_blob_limit_bytes,
 )
-from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
-from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.task_limit import (
+from rollex.exchange.cell.scheduling.task_limit import (
     adapt_task_limit,
     count_active_tasks,
     is_step_overdue,
     is_task_limit_reached,
 )
+from rollex.exchange.cell.state import CellState
 from rollex.protocol.messages import WaitReason
 
 # Verified samples may wait for the rest of their groups within this share.
@@ -36,9 +36,9 @@ def find_admission_block(state: CellState) -> WaitReason | None:
 
 def count_excess_waiting_samples(state: CellState) -> float:
     """Return how many samples of incomplete groups must be consumed now to save disk space."""
-    waiting_count = state.state_counts[VERIFIED] - state.complete_sample_count
+    waiting_count = state.state_counts[VERIFIED] - state.batches.complete_sample_count
     limit_bytes = get_blob_limit_bytes(state.settings) * _WAITING_SHARE_OF_BLOBS
-    return waiting_count - limit_bytes / max(1.0, state.mean_payload_size)
+    return waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size)
 
 
 def enforce_retention(state: CellState, limit: int) -> bool:
@@ -52,15 +52,17 @@ def enforce_retention(state: CellState, limit: int) -> bool:
 
 def update_pace(state: CellState, total_count: int, wait_ms: int) -> None:
     """Follow what the learner took in the step that has just ended."""
-    step = state.step
+    step = state.batches.step
     elapsed_ms = state.time_ms - step.started_at_ms
     adapt_task_limit(state, total_count, wait_ms)
     if step.awaited_count and is_step_overdue(state) and count_free_bytes(state) <= 0:
         # The step had to become overdue to get its samples, so each would lengthen the next.
-        elapsed_ms = max(state.step_duration_ms, elapsed_ms // 2)
+        elapsed_ms = max(state.scheduling.step_duration_ms, elapsed_ms // 2)
     # One long outage of the learner must not stretch every timeout that follows the pace.
-    elapsed_ms = min(elapsed_ms, 4 * state.step_duration_ms)
-    state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)
+    elapsed_ms = min(elapsed_ms, 4 * state.scheduling.step_duration_ms)
+    state.scheduling.step_duration_ms = max(
+        100, (state.scheduling.step_duration_ms + elapsed_ms) // 2
+    )
 
 
 def _is_step_short_of_tasks(state: CellState) -> bool:
@@ -77,11 +79,14 @@ def _is_claim_short_of_tasks(state: CellState) -> bool:
     One whose steps end on a timer reports waiting too, so the step must be overdue, unless one
     grown checkpoint still fits: it releases the step's samples before the second is uploaded.
     """
-    step, settings, task_count = state.step, state.settings, count_active_tasks(state)
+    step, settings, task_count = state.batches.step, state.settings, count_active_tasks(state)
     unclaimed_count = task_count - state.state_counts[CLAIMED]
     return (
         step.awaited_count > 0
-        and (is_step_overdue(state) or count_free_bytes(state) > -state.file_use.growth_bytes / 2)
+        and (
+            is_step_overdue(state)
+            or count_free_bytes(state) > -state.retention.file_use.growth_bytes / 2
+        )
         and unclaimed_count < max(step.awaited_count, settings.min_batch_samples)
         and sum(step.lag_counts) + task_count < settings.max_batch_samples
     )

@@ -4,7 +4,8 @@ Withholding, seed grinding and lease hoarding re-execute correctly, so they leav
 a ban. They all show as a high share of lost leases, which an honest machine has only briefly.
 """
 
-from rollex.exchange.cell.state import CellState, Session, Worker
+from rollex.exchange.cell.scheduling.state import Session
+from rollex.exchange.cell.state import CellState, Worker
 
 # Losing every lease at once, as in a sleep, stays below this; withholding failures exceeds it.
 _THROTTLE_LOSS_RATE = 0.25
@@ -35,7 +36,7 @@ def record_session(worker: Worker, session: Session) -> None:
 
 
 def record_delivery(state: CellState, worker: Worker) -> None:
-    state.fleet_loss_rate -= state.fleet_loss_rate / get_fleet_window(state)
+    state.scheduling.fleet_loss_rate -= state.scheduling.fleet_loss_rate / get_fleet_window(state)
     worker.loss_rate -= worker.loss_weight * worker.loss_rate
     if worker.throttle_level and is_reliable(worker):
         worker.throttle_level = worker.throttle_credit = 0
@@ -47,7 +48,9 @@ def record_delivery(state: CellState, worker: Worker) -> None:
 
 def record_fleet_timeout(state: CellState) -> None:
     """Only timeouts can indicate an outage: one worker can release leases at any rate."""
-    state.fleet_loss_rate += (1 - state.fleet_loss_rate) / get_fleet_window(state)
+    state.scheduling.fleet_loss_rate += (1 - state.scheduling.fleet_loss_rate) / get_fleet_window(
+        state
+    )
 
 
 def record_loss(state: CellState, worker: Worker, *, is_age_out: bool = False) -> None:
@@ -57,7 +60,7 @@ def record_loss(state: CellState, worker: Worker, *, is_age_out: bool = False) -
         worker.throttle_credit -= _DELIVERIES_PER_LOSS
     elif worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
         worker.throttle_credit = 0
-        pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
+        pause_ms = min(state.scheduling.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
         worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
         worker.min_lease_limit = _AGE_OUT_LEASE_LIMIT
@@ -70,7 +73,7 @@ def is_reliable(worker: Worker) -> bool:
 
 
 def is_outage(state: CellState) -> bool:
-    return state.fleet_loss_rate > _OUTAGE_LOSS_RATE
+    return state.scheduling.fleet_loss_rate > _OUTAGE_LOSS_RATE
 
 
 def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> int:
@@ -97,5 +100,5 @@ def _is_paused(state: CellState, worker: Worker) -> bool:
 
 
 def get_fleet_window(state: CellState) -> float:
-    window = state.slot_count / 4
+    window = state.scheduling.slot_count / 4
     return window if window > _MIN_FLEET_WINDOW else _MIN_FLEET_WINDOW

@@ -3,10 +3,12 @@
 from collections.abc import Iterator
 from itertools import chain
 
-from rollex.exchange.cell.admission import count_excess_waiting_samples
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED, claim_members, verify_sample
-from rollex.exchange.cell.state import CellState, Group, IdSet
-from rollex.exchange.cell.tasks import iterate_waiting_groups
+from rollex.exchange.cell.scheduling.admission import count_excess_waiting_samples
+from rollex.exchange.cell.scheduling.state import Group
+from rollex.exchange.cell.scheduling.tasks import iterate_waiting_groups
+from rollex.exchange.cell.state import CellState
+from rollex.exchange.tables import IdSet
 from rollex.protocol.batches import ClaimedSamples, SampleCounts, SampleRecord
 from rollex.protocol.commands import ClaimSamples, ClaimScope
 from rollex.protocol.errors import Reason, RefusedError
@@ -31,12 +33,17 @@ def has_ready_samples(state: CellState, query: CountReadySamples) -> bool:
 
 def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
     check_epoch(state, command.epoch)
-    last_index, sample_ids = state.last_claims.get(command.rank, (-1, []))
+    last_index, sample_ids = state.batches.last_claims.get(command.rank, (-1, []))
     if command.claim_index > last_index:
         if command.max_count == 0:
-            state.step.awaited_count = max(state.step.awaited_count, command.min_count)
+            state.batches.step.awaited_count = max(
+                state.batches.step.awaited_count, command.min_count
+            )
         samples = reserve_samples(state, command)
-        state.last_claims[command.rank] = command.claim_index, [s.sample_id for s in samples]
+        state.batches.last_claims[command.rank] = (
+            command.claim_index,
+            [s.sample_id for s in samples],
+        )
     else:
         samples = list_claimed_samples(
             state, sample_ids if command.claim_index == last_index else []
@@ -54,7 +61,7 @@ def reserve_samples(state: CellState, command: ClaimSamples) -> list[Sample]:
 
 def release_claims(state: CellState) -> None:
     """Return every claimed sample to its group. No batch may be prepared."""
-    state.last_claims = {}
+    state.batches.last_claims = {}
     if state.state_counts[CLAIMED]:
         for sample in state.samples:
             if sample.state is CLAIMED:
@@ -62,7 +69,7 @@ def release_claims(state: CellState) -> None:
 
 
 def list_claimed_samples(state: CellState, sample_ids: list[int]) -> list[Sample]:
-    samples, prepared_ids = state.samples.find_all(sample_ids), state.prepared_ids
+    samples, prepared_ids = state.samples.find_all(sample_ids), state.batches.prepared_ids
     return [s for s in samples if s.state is CLAIMED and s.sample_id not in prepared_ids]
 
 
@@ -106,7 +113,7 @@ def _count_samples(state: CellState, allow_partial: bool) -> SampleCounts:
 def _count_ready_samples(state: CellState, allow_partial: bool) -> int:
     if allow_partial:
         return state.state_counts[VERIFIED]
-    return state.complete_sample_count + int(max(0, count_excess_waiting_samples(state)))
+    return state.batches.complete_sample_count + int(max(0, count_excess_waiting_samples(state)))
 
 
 def _select_samples(state: CellState, command: ClaimSamples) -> list[tuple[Group, list[Sample]]]:
@@ -139,8 +146,8 @@ def _iterate_candidate_groups(state: CellState, scope: ClaimScope) -> Iterator[t
             yield state.get_group(sample.task_id), False
     if scope is ClaimScope.EXPIRING:
         return
-    for group_id in state.complete_groups:
-        yield state.groups[group_id], False
+    for group_id in state.batches.complete_groups:
+        yield state.scheduling.groups[group_id], False
     excess_count = count_excess_waiting_samples(state)
     for group in iterate_waiting_groups(state):
         if excess_count <= 0 and scope is not ClaimScope.ALL:
@@ -154,7 +161,7 @@ def _iterate_last_fresh_samples(state: CellState) -> Iterator[Sample]:
     last_fresh_version = state.version - state.settings.max_lag
     page_tables = _list_oldest_pages(state)
     for page_index in dict.fromkeys(chain.from_iterable(page_tables)):
-        if page_index not in state.searched_page_indexes:
+        if page_index not in state.batches.searched_page_indexes:
             sample_ids = [key for pages in page_tables for key in pages.get(page_index, ())]
             verified = [
                 sample
@@ -162,7 +169,7 @@ def _iterate_last_fresh_samples(state: CellState) -> Iterator[Sample]:
                 if sample.state is VERIFIED and sample.has_version(last_fresh_version)
             ]
             if not verified:
-                state.searched_page_indexes[page_index] = None
+                state.batches.searched_page_indexes[page_index] = None
             yield from verified
 
 

@@ -9,11 +9,11 @@ from collections.abc import Container
 from msgspec.structs import asdict
 
 from rollex.exchange.cell.accounts import trim_leaderboard
-from rollex.exchange.cell.admission import count_excess_waiting_samples
-from rollex.exchange.cell.archive import release_consumed_samples
-from rollex.exchange.cell.baselines import add_baselines, discard_unsealed_first_part
-from rollex.exchange.cell.claims import check_epoch, describe_samples, list_claimed_samples
-from rollex.exchange.cell.leases import discard_sample
+from rollex.exchange.cell.batches.baselines import add_baselines, discard_unsealed_first_part
+from rollex.exchange.cell.batches.claims import check_epoch, describe_samples, list_claimed_samples
+from rollex.exchange.cell.batches.rewards import compute_statistics, is_split, record_rewards
+from rollex.exchange.cell.batches.signal_gaps import record_signal
+from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.lifecycle import (
     CLAIMED,
     EXCLUDED,
@@ -21,11 +21,13 @@ from rollex.exchange.cell.lifecycle import (
     consume_members,
     verify_sample,
 )
-from rollex.exchange.cell.placement import count_lengths
-from rollex.exchange.cell.rewards import compute_statistics, is_split, record_rewards
-from rollex.exchange.cell.signal_gaps import record_signal
-from rollex.exchange.cell.state import AbortAction, CellState, Group, increment_count
-from rollex.exchange.cell.task_limit import record_backlog
+from rollex.exchange.cell.retention.archive import release_consumed_samples
+from rollex.exchange.cell.scheduling.admission import count_excess_waiting_samples
+from rollex.exchange.cell.scheduling.leases import discard_sample
+from rollex.exchange.cell.scheduling.placement import count_lengths
+from rollex.exchange.cell.scheduling.state import Group
+from rollex.exchange.cell.scheduling.task_limit import record_backlog
+from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification.audits import (
     hold_suspected_samples,
     start_audit,
@@ -48,7 +50,9 @@ SAMPLES_PER_COMMIT = 128
 def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
     batch_id = request.batch_id
     check_epoch(state, batch_id.epoch)
-    if known := state.prepared_batches.get(batch_id) or state.batches.get(batch_id):
+    if known := state.batches.prepared_batches.get(batch_id) or state.batches.committed_batches.get(
+        batch_id
+    ):
         return known
     if batch_id.step != state.version:
         raise RefusedError(
@@ -56,15 +60,15 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
             f"the batch is for step {batch_id.step}, but the cell's open step is {state.version}",
         )
     batch, samples = select_batch(state, request)
-    state.prepared_batches[batch_id] = batch
+    state.batches.prepared_batches[batch_id] = batch
     batch.reexecuted_ids = [sample.sample_id for sample in samples if sample.is_reexecuted]
     batch.forwarded_ban_count = state.forwarded_ban_count
-    state.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
+    state.batches.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
     return PreparedPart(**asdict(batch), ban_count=len(state.bans))
 
 
 def resolve_batches(state: CellState, view: RootView) -> None:
-    for batch_id in list(state.prepared_batches):
+    for batch_id in list(state.batches.prepared_batches):
         if batch_id in view.committed_batch_ids:
             _complete_batch(state, batch_id)
         elif batch_id.epoch < view.epoch or batch_id.step < view.version:
@@ -74,31 +78,33 @@ def resolve_batches(state: CellState, view: RootView) -> None:
 
 
 def resolve_all_batches(state: CellState, committed_ids: Container[BatchId]) -> None:
-    for batch_id in list(state.prepared_batches):
+    for batch_id in list(state.batches.prepared_batches):
         (_complete_batch if batch_id in committed_ids else abort_batch)(state, batch_id)
     consume_committed_samples(state, sys.maxsize)
 
 
 def consume_committed_samples(state: CellState, limit: int) -> bool:
     """Consume up to `limit` samples of committed batches, and return whether any remain."""
-    while state.consumed_offsets and limit > 0:
-        batch_id, start = next(iter(state.consumed_offsets.items()))
-        batch = state.batches[batch_id]
+    while state.batches.consumed_offsets and limit > 0:
+        batch_id, start = next(iter(state.batches.consumed_offsets.items()))
+        batch = state.batches.committed_batches[batch_id]
         sample_ids = batch.sample_ids[start : start + limit]
         for sample_id in sample_ids:
-            if (action := state.prepared_ids.pop(sample_id)) and action is AbortAction.EXCLUDE:
+            if (
+                action := state.batches.prepared_ids.pop(sample_id)
+            ) and action is AbortAction.EXCLUDE:
                 _get_last_ban(state, state.samples[sample_id]).consumed_count += 1
         consume_batch(state, batch, sample_ids)
-        state.consumed_offsets[batch_id] = start + len(sample_ids)
-        if state.consumed_offsets[batch_id] == len(batch.sample_ids):
-            del state.consumed_offsets[batch_id]
+        state.batches.consumed_offsets[batch_id] = start + len(sample_ids)
+        if state.batches.consumed_offsets[batch_id] == len(batch.sample_ids):
+            del state.batches.consumed_offsets[batch_id]
         limit -= len(sample_ids)
-    return bool(state.consumed_offsets)
+    return bool(state.batches.consumed_offsets)
 
 
 def abort_batch(state: CellState, batch_id: BatchId) -> None:
-    for sample in state.samples.find_all(state.prepared_batches.pop(batch_id).sample_ids):
-        action = state.prepared_ids.pop(sample.sample_id)
+    for sample in state.samples.find_all(state.batches.prepared_batches.pop(batch_id).sample_ids):
+        action = state.batches.prepared_ids.pop(sample.sample_id)
         discard_unsealed_first_part(state, state.get_group(sample.task_id))
         match action:
             case AbortAction.RELEASE:
@@ -112,18 +118,18 @@ def abort_batch(state: CellState, batch_id: BatchId) -> None:
 
 def release_samples(state: CellState, command: ReleaseSamples) -> None:
     check_epoch(state, command.epoch)
-    if command.batch_id in state.prepared_batches:
+    if command.batch_id in state.batches.prepared_batches:
         abort_batch(state, command.batch_id)
     for sample in list_claimed_samples(state, [*dict.fromkeys(command.sample_ids)]):
         verify_sample(state, sample)
 
 
 def get_batch(state: CellState, query: GetBatch) -> StoredBatch:
-    if query.batch_id in state.prepared_batches:
+    if query.batch_id in state.batches.prepared_batches:
         raise RefusedError(
             Reason.UNAVAILABLE, f"the root has not told the cell the outcome of {query.batch_id}"
         )
-    batch = state.batches.get(query.batch_id)
+    batch = state.batches.committed_batches.get(query.batch_id)
     if batch is None:
         raise RefusedError(
             Reason.CONFLICT, f"{query.batch_id} is not committed, or is checkpointed"
@@ -187,23 +193,23 @@ def release_covered_batches(state: CellState, limit: int) -> bool:
     It stops after the batch that reaches `limit`. Only a batch larger than `limit` is split.
     """
     released_count = 0
-    while state.covered_batches and released_count < limit:
-        remaining_ids = state.covered_batches[0].sample_ids
+    while state.retention.covered_batches and released_count < limit:
+        remaining_ids = state.retention.covered_batches[0].sample_ids
         sample_ids = remaining_ids[:limit]
         del remaining_ids[:limit]
         if not remaining_ids:
-            del state.covered_batches[0]
+            del state.retention.covered_batches[0]
         released_count += len(sample_ids)
         release_consumed_samples(state, sample_ids)
-    return bool(state.covered_batches)
+    return bool(state.retention.covered_batches)
 
 
 def _complete_batch(state: CellState, batch_id: BatchId) -> None:
-    batch = state.batches[batch_id] = state.prepared_batches.pop(batch_id)
+    batch = state.batches.committed_batches[batch_id] = state.batches.prepared_batches.pop(batch_id)
     for sample_id, token_count in batch.context_token_counts.items():
         state.samples[sample_id].context_token_count = token_count
         increment_count(state.totals.lost_token_counts, "context", token_count)
-    state.consumed_offsets[batch_id] = 0
+    state.batches.consumed_offsets[batch_id] = 0
     consume_committed_samples(state, SAMPLES_PER_COMMIT)
     record_backlog(state)
 
@@ -251,7 +257,7 @@ def _group_samples(state: CellState, samples: list[Sample]) -> list[tuple[Group,
     members: dict[int, list[Sample]] = {}
     for sample in samples:
         members.setdefault(sample.task_id // group_size, []).append(sample)
-    return [(state.groups[group_id], samples) for group_id, samples in members.items()]
+    return [(state.scheduling.groups[group_id], samples) for group_id, samples in members.items()]
 
 
 def _can_wait(state: CellState, members: list[Sample], request: SealRequest) -> bool:
@@ -267,7 +273,7 @@ def _can_wait(state: CellState, members: list[Sample], request: SealRequest) -> 
 
 def _credit_samples(state: CellState, samples: list[Sample]) -> None:
     """Add consumed samples to the totals of the step, the run, their workers and their accounts."""
-    step, totals = state.step, state.totals
+    step, totals = state.batches.step, state.totals
     token_counts = [sample.token_count for sample in samples]
     count_lengths(state, token_counts, is_trained=True)
     token_count, reward_sum = sum(token_counts), step.reward_sum

@@ -4,10 +4,11 @@ from itertools import islice
 
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
-from rollex.exchange.cell.losses import attribute_loss, limit_failure_weight
-from rollex.exchange.cell.placement import count_lengths, record_unfinished_length
-from rollex.exchange.cell.state import CellState, LeaseLoss, Session, increment_count
-from rollex.exchange.cell.tasks import reopen_task
+from rollex.exchange.cell.scheduling.losses import attribute_loss, limit_failure_weight
+from rollex.exchange.cell.scheduling.placement import count_lengths, record_unfinished_length
+from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
+from rollex.exchange.cell.scheduling.tasks import reopen_task
+from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification.audits import advance_worker, remove_hold
 from rollex.exchange.cell.verification.checks import detach_rescore
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
@@ -20,26 +21,26 @@ def hold_lease(state: CellState, session: Session, sample: Sample) -> None:
     """Give `session` the lease. Unless it is a volunteer's check, the caller takes its task."""
     worker = state.workers[session.worker_id]
     is_on_probation = worker.probation_remaining > 0
-    state.shares[worker.account].lease_count += 1
+    state.scheduling.shares[worker.account].lease_count += 1
     session.leases[sample.sample_id] = is_on_probation
     if session.delivery_credit:
         session.delivery_credit -= 1
     if is_on_probation:
-        state.probation_lease_count += 1
-    if sample.sample_id <= state.late_cursor:
-        state.late_lease_ids[sample.sample_id] = None
+        state.scheduling.probation_lease_count += 1
+    if sample.sample_id <= state.scheduling.late_cursor:
+        state.scheduling.late_lease_ids[sample.sample_id] = None
     sample.session_id = session.session_id
     if sample.sample_id > session.last_lease_id:
         session.last_lease_id = sample.sample_id
 
 
 def detach_lease(state: CellState, sample: Sample) -> Session:
-    session = state.sessions[sample.session_id]
+    session = state.scheduling.sessions[sample.session_id]
     if session.leases.pop(sample.sample_id):
-        state.probation_lease_count -= 1
-    state.shares[state.workers[sample.worker_id].account].lease_count -= 1
-    if sample.sample_id <= state.late_cursor:
-        del state.late_lease_ids[sample.sample_id]
+        state.scheduling.probation_lease_count -= 1
+    state.scheduling.shares[state.workers[sample.worker_id].account].lease_count -= 1
+    if sample.sample_id <= state.scheduling.late_cursor:
+        del state.scheduling.late_lease_ids[sample.sample_id]
     sample.session_id = 0
     return session
 
@@ -114,7 +115,7 @@ def expire_stale_samples(state: CellState, limit: int) -> bool:
             sample = state.samples[sample_id]
             if sample.state < ACKNOWLEDGED:
                 # At `max_lag = 0`, each lease after a step's last seal is stale before the next.
-                had_no_seal = sample.leased_at_ms > state.final_seal_at_ms
+                had_no_seal = sample.leased_at_ms > state.scheduling.final_seal_at_ms
                 loss = LeaseLoss.CANCELLED if had_no_seal else LeaseLoss.AGED_OUT
                 abandon_sample(state, sample, loss)
             elif not sample.state.is_terminal:
@@ -140,17 +141,17 @@ def expire_overdue_leases(state: CellState, limit: int) -> bool:
     and no samples could hold every admitted task for ever.
     Tests up to `limit` IDs, and returns whether the limit ended the scan.
     """
-    window_ms = (state.settings.context_lag_limit + 1) * state.step_duration_ms
+    window_ms = (state.settings.context_lag_limit + 1) * state.scheduling.step_duration_ms
     cutoff_ms = state.time_ms - max(2 * window_ms, _MIN_OVERDUE_MS)
-    last_id = min(state.overdue_cursor + limit, state.last_sample_id)
-    for sample in state.samples.iterate_range(state.overdue_cursor + 1, last_id):
+    last_id = min(state.scheduling.overdue_cursor + limit, state.last_sample_id)
+    for sample in state.samples.iterate_range(state.scheduling.overdue_cursor + 1, last_id):
         if sample.state < ACKNOWLEDGED:
             if sample.leased_at_ms > cutoff_ms:
-                state.overdue_cursor = sample.sample_id - 1
+                state.scheduling.overdue_cursor = sample.sample_id - 1
                 return False
             if sample.session_id:
                 lose_lease(state, sample, LeaseLoss.OVERDUE)
-    state.overdue_cursor = last_id
+    state.scheduling.overdue_cursor = last_id
     return last_id < state.last_sample_id
 
 

@@ -4,7 +4,9 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from rollex.exchange.cell.state import CellState, Group, OpenStep
+from rollex.exchange.cell.batches.state import OpenStep
+from rollex.exchange.cell.scheduling.state import Group
+from rollex.exchange.cell.state import CellState
 from rollex.protocol.batches import BatchContents
 from rollex.protocol.rewards import SignalGap
 from rollex.protocol.samples import GroupStatistics, Sample
@@ -16,7 +18,7 @@ _MIN_VARIANCE = 1e-18
 def record_signal(
     state: CellState, group: Group, members: list[Sample], batch: BatchContents
 ) -> None:
-    step, statistics = state.step, batch.statistics[group.group_id]
+    step, statistics = state.batches.step, batch.statistics[group.group_id]
     baselines = batch.baselines
     if members[0].sample_id in baselines:
         step.zero_signal_count += sum(
@@ -34,25 +36,29 @@ def record_signal(
         step.has_prior_signal |= _has_variance(baseline)
     if not step.has_signal:
         _extend_gap(
-            state.signal_gap, members, (group.sampling or state.settings.sampling).max_tokens
+            state.batches.signal_gap,
+            members,
+            (group.sampling or state.settings.sampling).max_tokens,
         )
 
 
 def end_signal_step(state: CellState) -> None:
-    step = state.step
+    step = state.batches.step
     if _has_step_signal(step):
-        state.signal_gap = SignalGap(earlier_mean_reward=step.reward_sum / sum(step.lag_counts))
-        state.score_status_counts_at_signal = dict(state.totals.score_status_counts)
+        state.batches.signal_gap = SignalGap(
+            earlier_mean_reward=step.reward_sum / sum(step.lag_counts)
+        )
+        state.batches.score_status_counts_at_signal = dict(state.totals.score_status_counts)
     else:
-        state.signal_gap.step_count += 1
+        state.batches.signal_gap.step_count += 1
 
 
 def describe_signal_gap(state: CellState) -> SignalGap:
-    if state.step.has_signal:
+    if state.batches.step.has_signal:
         return SignalGap()
     counts = Counter(state.totals.score_status_counts)
-    counts.subtract(state.score_status_counts_at_signal)
-    return replace(state.signal_gap, score_status_counts=dict(+counts))
+    counts.subtract(state.batches.score_status_counts_at_signal)
+    return replace(state.batches.signal_gap, score_status_counts=dict(+counts))
 
 
 def _has_variance(statistics: GroupStatistics) -> bool:

@@ -9,7 +9,8 @@ from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable
 
-from rollex.exchange.cell.state import CellState, Group, RecentValues, Session, increment_count
+from rollex.exchange.cell.scheduling.state import Group, RecentValues, Session
+from rollex.exchange.cell.state import CellState, increment_count
 from rollex.protocol.samples import Sample, SampleState
 
 _RANKED_COUNT = 64
@@ -24,37 +25,44 @@ _LONG_WINDOW_SHARE = 1 / 4
 
 def record_duration(state: CellState, duration_ms: float) -> None:
     """Outliers are clipped, so only those who deliver most samples can raise the mean much."""
-    mean_ms = state.mean_sample_ms or duration_ms
+    mean_ms = state.scheduling.mean_sample_ms or duration_ms
     deviation_ms = duration_ms - mean_ms if duration_ms < 2.0 * mean_ms else mean_ms
-    state.mean_sample_ms = mean_ms + deviation_ms / _RANKED_COUNT
+    state.scheduling.mean_sample_ms = mean_ms + deviation_ms / _RANKED_COUNT
 
 
 def compute_pool_size(state: CellState) -> int:
     """Return how many groups to keep open for sessions to choose from; 0 means no placement."""
-    window_ms = (state.settings.max_lag + 1) * state.step_duration_ms
-    if state.mean_sample_ms < _MIN_WINDOW_SHARE * window_ms:
+    window_ms = (state.settings.max_lag + 1) * state.scheduling.step_duration_ms
+    if state.scheduling.mean_sample_ms < _MIN_WINDOW_SHARE * window_ms:
         return 0
     lease_count = state.state_counts[SampleState.LEASED]
-    task_count = lease_count * _POOL_STEP_SHARE * state.step_duration_ms / state.mean_sample_ms
+    task_count = (
+        lease_count
+        * _POOL_STEP_SHARE
+        * state.scheduling.step_duration_ms
+        / state.scheduling.mean_sample_ms
+    )
     group_count = int(task_count / state.settings.group_size)
     return min(group_count, _MAX_POOL_SIZE) if group_count > 1 else 0
 
 
 def sort_by_fit(state: CellState, session: Session, groups: list[Group]) -> Iterable[Group]:
     """Put first the groups whose length ranks as the session's speed does, or that are old."""
-    speed_rank = _record_and_rank(state.recent_speeds, session.tokens_per_ms)
+    speed_rank = _record_and_rank(state.scheduling.recent_speeds, session.tokens_per_ms)
     for group in groups:
         if group.length_rank < 0:
-            group.length_rank = _record_and_rank(state.recent_lengths, group.expected_token_count)
-    ms_per_rank = state.step_duration_ms
+            group.length_rank = _record_and_rank(
+                state.scheduling.recent_lengths, group.expected_token_count
+            )
+    ms_per_rank = state.scheduling.step_duration_ms
     keys = [abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms for g in groups]
     return map(groups.__getitem__, sorted(range(len(keys)), key=keys.__getitem__))
 
 
 def are_samples_long(state: CellState) -> bool:
     """Return whether the fleet's samples take so long that many honest ones age out."""
-    window_ms = (state.settings.context_lag_limit + 1) * state.step_duration_ms
-    return state.mean_sample_ms >= _LONG_WINDOW_SHARE * window_ms
+    window_ms = (state.settings.context_lag_limit + 1) * state.scheduling.step_duration_ms
+    return state.scheduling.mean_sample_ms >= _LONG_WINDOW_SHARE * window_ms
 
 
 def record_unfinished_length(state: CellState, sample: Sample, token_count: int) -> None:

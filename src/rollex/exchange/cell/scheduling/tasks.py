@@ -7,8 +7,9 @@ Its last holder may know that seed, and must not choose the next (journal/task-r
 
 from collections.abc import Iterator
 
-from rollex.exchange.cell.problems import ProblemWeights
-from rollex.exchange.cell.state import CellState, Group, Session, get_run
+from rollex.exchange.cell.scheduling.problems import ProblemWeights
+from rollex.exchange.cell.scheduling.state import Group, Session
+from rollex.exchange.cell.state import CellState, get_run
 from rollex.protocol.samples import GroupStatistics, Sample
 
 _REPORTED_CLOSED_TASKS = 100
@@ -23,19 +24,19 @@ def open_group(state: CellState, lacks_tools: bool = False) -> Group:
 
     With `lacks_tools`, which requires `has_sets_without_tools`, it is of such a set.
     """
-    group_id = state.next_group_id
-    state.next_group_id += 1
+    group_id = state.scheduling.next_group_id
+    state.scheduling.next_group_id += 1
     template, first_task_id = state.group_template, group_id * state.settings.group_size
     size = template.task_count or state.settings.group_size
     task_ids = list(range(first_task_id, first_task_id + size))
     problem_index, set_index = _draw_problem(state, group_id, state.problem_weights, lacks_tools)
     sets = get_run(state).problem_sets
-    group = state.groups[group_id] = Group(
+    group = state.scheduling.groups[group_id] = Group(
         group_id,
         problem_index,
         task_ids,
         opened_at_ms=state.time_ms,
-        expected_token_count=state.problem_token_counts.get(problem_index, 0),
+        expected_token_count=state.scheduling.problem_token_counts.get(problem_index, 0),
         unfinished_count=size,
         statistics=GroupStatistics(),
         holder_ids=[0] * size,
@@ -43,9 +44,9 @@ def open_group(state: CellState, lacks_tools: bool = False) -> Group:
         encoded_environment=template.encoded_environments[set_index],
         held_out_set_name=sets[set_index].name if sets and sets[set_index].is_held_out else None,
     )
-    state.unfinished_task_count += size
-    state.waiting_group_flags.append(0)
-    state.open_group_ids[group_id] = None
+    state.scheduling.unfinished_task_count += size
+    state.batches.waiting_group_flags.append(0)
+    state.scheduling.open_group_ids[group_id] = None
     return group
 
 
@@ -64,14 +65,14 @@ def can_run_group(state: CellState, session: Session, group: Group) -> bool:
 
 
 def is_task_open(state: CellState, task_id: int) -> bool:
-    group = state.groups.get(task_id // state.settings.group_size)
+    group = state.scheduling.groups.get(task_id // state.settings.group_size)
     return group is not None and task_id in group.open_task_ids
 
 
 def find_task_holder(state: CellState, task_id: int) -> Sample | None:
     """Return the sample whose lease holds the task, if there is one."""
     group_id, task_index = divmod(task_id, state.settings.group_size)
-    group = state.groups.get(group_id)
+    group = state.scheduling.groups.get(group_id)
     sample = None if group is None else state.samples.get(group.holder_ids[task_index])
     return sample if sample is not None and sample.session_id else None
 
@@ -94,20 +95,20 @@ def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: 
         _close_tasks(state, group, [task_id])
         return
     # Otherwise a worker with one slot would wait for other workers before each task's each attempt.
-    is_waiting = group.group_id in state.reopened_group_ids
+    is_waiting = group.group_id in state.scheduling.reopened_group_ids
     if not (is_waiting and failure_weight >= 1):
         group.opened_at_ms = state.time_ms + _draw_reissue_delay_ms(state, group, task_id)
     group.avoided_worker_id = worker_id
-    state.open_group_ids.pop(group.group_id, None)
-    state.reopened_group_ids[group.group_id] = None
+    state.scheduling.open_group_ids.pop(group.group_id, None)
+    state.scheduling.reopened_group_ids[group.group_id] = None
 
 
 def finish_tasks(state: CellState, group: Group, count: int) -> None:
-    state.unfinished_task_count -= count
+    state.scheduling.unfinished_task_count -= count
     group.unfinished_count -= count
     update_completeness(state, group)
     if group.unfinished_count == 0:
-        del state.groups[group.group_id]
+        del state.scheduling.groups[group.group_id]
 
 
 def update_completeness(state: CellState, group: Group) -> None:
@@ -116,37 +117,45 @@ def update_completeness(state: CellState, group: Group) -> None:
     is_waiting = count > 0
     if count and count + group.claimed_count == group.unfinished_count:
         is_waiting = False
-        state.complete_sample_count += count - state.complete_groups.get(group_id, 0)
-        state.complete_groups[group_id] = count
-    elif group_id in state.complete_groups:
-        state.complete_sample_count -= state.complete_groups.pop(group_id)
-    state.waiting_group_flags[group_id - state.first_flagged_group_id] = is_waiting
+        state.batches.complete_sample_count += count - state.batches.complete_groups.get(
+            group_id, 0
+        )
+        state.batches.complete_groups[group_id] = count
+    elif group_id in state.batches.complete_groups:
+        state.batches.complete_sample_count -= state.batches.complete_groups.pop(group_id)
+    state.batches.waiting_group_flags[group_id - state.batches.first_flagged_group_id] = is_waiting
 
 
 def iterate_waiting_groups(state: CellState) -> Iterator[Group]:
     """Yield the incomplete groups that have a verified sample, oldest first."""
     index = -1
-    while (index := state.waiting_group_flags.find(1, index + 1)) >= 0:
-        yield state.groups[state.first_flagged_group_id + index]
+    while (index := state.batches.waiting_group_flags.find(1, index + 1)) >= 0:
+        yield state.scheduling.groups[state.batches.first_flagged_group_id + index]
 
 
 def trim_group_flags(state: CellState) -> None:
     """Drop the flags before the oldest unfinished group's."""
-    first_id = next(iter(state.groups), state.next_group_id)
-    del state.waiting_group_flags[: first_id - state.first_flagged_group_id]
-    state.first_flagged_group_id = first_id
+    first_id = next(iter(state.scheduling.groups), state.scheduling.next_group_id)
+    del state.batches.waiting_group_flags[: first_id - state.batches.first_flagged_group_id]
+    state.batches.first_flagged_group_id = first_id
 
 
 def renew_reissue_delay_bound(state: CellState) -> None:
     """A burst of instant deliveries takes `mean_sample_ms` to 0, so the bound decays by time."""
     decay_ms = round(_REISSUE_BOUND_DECAY_MS * _compute_reissue_delay_bound_ms(state))
-    state.reissue_bound_zero_at_ms = state.time_ms + decay_ms
+    state.scheduling.reissue_bound_zero_at_ms = state.time_ms + decay_ms
 
 
 def _compute_reissue_delay_bound_ms(state: CellState) -> float:
     """Within the mean duration of a lease, about every slot of the fleet asks for another."""
-    decayed_ms = (state.reissue_bound_zero_at_ms - state.time_ms) / _REISSUE_BOUND_DECAY_MS
-    return min(max(state.mean_sample_ms, decayed_ms), state.step_duration_ms, _MAX_REISSUE_DELAY_MS)
+    decayed_ms = (
+        state.scheduling.reissue_bound_zero_at_ms - state.time_ms
+    ) / _REISSUE_BOUND_DECAY_MS
+    return min(
+        max(state.scheduling.mean_sample_ms, decayed_ms),
+        state.scheduling.step_duration_ms,
+        _MAX_REISSUE_DELAY_MS,
+    )
 
 
 def _draw_reissue_delay_ms(state: CellState, group: Group, task_id: int) -> int:
@@ -180,22 +189,22 @@ def _draw_problem(
 def _remove_open_task(state: CellState, group: Group, task_id: int) -> None:
     group.open_task_ids.remove(task_id)
     if not group.open_task_ids:
-        state.open_group_ids.pop(group.group_id, None)
-        state.reopened_group_ids.pop(group.group_id, None)
+        state.scheduling.open_group_ids.pop(group.group_id, None)
+        state.scheduling.reopened_group_ids.pop(group.group_id, None)
 
 
 def _is_problem_faulty(state: CellState, group: Group) -> bool:
     """Return whether many accounts have failed on a problem that has never given a sample."""
     return (
         len(group.failed_accounts) >= max(state.settings.max_attempts, _MIN_FAILED_ACCOUNTS)
-        and group.problem_index not in state.problem_token_counts
+        and group.problem_index not in state.scheduling.problem_token_counts
     )
 
 
 def _close_tasks(state: CellState, group: Group, open_task_ids: list[int]) -> None:
     for task_id in open_task_ids:
         _remove_open_task(state, group, task_id)
-        state.closed_tasks.append((task_id, group.problem_index))
-    del state.closed_tasks[:-_REPORTED_CLOSED_TASKS]
+        state.scheduling.closed_tasks.append((task_id, group.problem_index))
+    del state.scheduling.closed_tasks[:-_REPORTED_CLOSED_TASKS]
     state.totals.closed_task_count += len(open_task_ids)
     finish_tasks(state, group, len(open_task_ids))

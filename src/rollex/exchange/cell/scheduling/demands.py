@@ -3,37 +3,40 @@
 from collections.abc import Iterable
 from itertools import islice
 
-from rollex.exchange.cell.admission import (
-    find_admission_block,
-)
-from rollex.exchange.cell.leases import hold_lease
 from rollex.exchange.cell.lifecycle import LEASED, create_sample
-from rollex.exchange.cell.losses import list_retryable_tasks
-from rollex.exchange.cell.placement import compute_pool_size, sort_by_fit
-from rollex.exchange.cell.reclamation import reclaim_leases
-from rollex.exchange.cell.reservations import reserve_first_tokens, reserve_tokens
-from rollex.exchange.cell.sessions import (
+from rollex.exchange.cell.scheduling.admission import find_admission_block
+from rollex.exchange.cell.scheduling.leases import hold_lease
+from rollex.exchange.cell.scheduling.losses import list_retryable_tasks
+from rollex.exchange.cell.scheduling.placement import compute_pool_size, sort_by_fit
+from rollex.exchange.cell.scheduling.reclamation import reclaim_leases
+from rollex.exchange.cell.scheduling.reservations import reserve_first_tokens, reserve_tokens
+from rollex.exchange.cell.scheduling.sessions import (
     get_session,
     renew_session,
     set_session_version,
     set_slot_count,
 )
-from rollex.exchange.cell.shares import (
+from rollex.exchange.cell.scheduling.shares import (
     can_borrow,
     compute_account_capacity,
     compute_newcomer_capacity,
     count_contended_leases,
     record_contention,
 )
-from rollex.exchange.cell.state import CellState, Group, Session
-from rollex.exchange.cell.task_limit import count_backlog, is_held_by_long_audit, is_on_standby
-from rollex.exchange.cell.tasks import (
+from rollex.exchange.cell.scheduling.state import Group, Session
+from rollex.exchange.cell.scheduling.task_limit import (
+    count_backlog,
+    is_held_by_long_audit,
+    is_on_standby,
+)
+from rollex.exchange.cell.scheduling.tasks import (
     can_run_group,
     has_sets_without_tools,
     open_group,
     take_open_task,
 )
-from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
+from rollex.exchange.cell.scheduling.throttling import count_allowed_leases, is_reliable
+from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.checks import get_first_vote_queue
 from rollex.exchange.cell.verification.delays import lacks_verifiers
 from rollex.exchange.cell.verification.probation import (
@@ -97,10 +100,13 @@ def is_leasable_version(state: CellState, version: int) -> bool:
 
 def update_unassignable_tasks(state: CellState) -> None:
     """A session with tools takes these groups before it opens others, which bounds their number."""
-    run, state.unassignable_task_count = state.run, 0
+    run, state.scheduling.unassignable_task_count = state.run, 0
     if run and any(each.needs_tools for each in run.problem_sets) and has_sets_without_tools(state):
-        groups = (state.groups[key] for key in state.open_group_ids | state.reopened_group_ids)
-        state.unassignable_task_count = sum(
+        groups = (
+            state.scheduling.groups[key]
+            for key in state.scheduling.open_group_ids | state.scheduling.reopened_group_ids
+        )
+        state.scheduling.unassignable_task_count = sum(
             group.unfinished_count
             for group in groups
             if _has_waited_for_match(state, group) and run.needs_tools(group.problem_index)
@@ -134,7 +140,7 @@ def _grant_leases(
         _record_refusal(state, session)
     # Without verifiers, each expiry reopens its task, whose next sample would expire too.
     if count and not (state.verification.is_behind and lacks_verifiers(state)):
-        if state.reopened_group_ids:
+        if state.scheduling.reopened_group_ids:
             count = _lease_waiting_tasks(state, session, version, count, leases)
         if count and not is_standby:
             count = _lease_tasks(state, session, version, count, leases)
@@ -152,14 +158,20 @@ def _grant_reopened_tasks(
 ) -> WaitReason | None:
     """The rest of the demand goes on waiting in the gateway, so there is no reason to return."""
     version = session.version
-    if not state.reopened_group_ids or version is None or not is_leasable_version(state, version):
+    if (
+        not state.scheduling.reopened_group_ids
+        or version is None
+        or not is_leasable_version(state, version)
+    ):
         return None
     if is_on_standby(state, session) or (state.verification.is_behind and lacks_verifiers(state)):
         return None
     count, _ = _limit_demand(state, session, count)
     limit = count + _MAX_SKIPPED_GROUPS
-    for group_id in [*_select_group_ids(state, session, state.reopened_group_ids, limit)]:
-        group = state.groups[group_id]
+    for group_id in [
+        *_select_group_ids(state, session, state.scheduling.reopened_group_ids, limit)
+    ]:
+        group = state.scheduling.groups[group_id]
         if count and _is_suitable(state, session, group, is_drawn=True):
             count -= _lease_from(state, session, version, group, count, leases)
     return None
@@ -173,7 +185,10 @@ def _lease_tasks(
     while count and find_admission_block(state) is None:
         group = open_group(state, session.lacks_tools)
         # A slow machine leaves a long problem to others, until enough of them are waiting.
-        if _is_suitable(state, session, group) or len(state.open_group_ids) > _MAX_SKIPPED_GROUPS:
+        if (
+            _is_suitable(state, session, group)
+            or len(state.scheduling.open_group_ids) > _MAX_SKIPPED_GROUPS
+        ):
             count -= _lease_from(state, session, version, group, count, leases)
     block = find_admission_block(state) if count else None
     is_disk_full = block is WaitReason.DISK_FULL
@@ -182,7 +197,7 @@ def _lease_tasks(
             record_contention(state, state.workers[session.worker_id])
         else:
             _record_refusal(state, session)
-        has_full_batch = count_backlog(state) >= state.samples_per_step
+        has_full_batch = count_backlog(state) >= state.scheduling.samples_per_step
         if not has_full_batch and reclaim_leases(state, session, count):
             count -= _lease_open_tasks(state, session, version, count, leases)
     return count
@@ -193,20 +208,24 @@ def _lease_waiting_tasks(
 ) -> int:
     """Lease the reopened tasks that no better session has taken, and return the missing count."""
     for group_id in [
-        *_select_group_ids(state, session, state.reopened_group_ids, count + _MAX_SKIPPED_GROUPS)
+        *_select_group_ids(
+            state, session, state.scheduling.reopened_group_ids, count + _MAX_SKIPPED_GROUPS
+        )
     ]:
-        group = state.groups[group_id]
+        group = state.scheduling.groups[group_id]
         if count and _has_waited_for_match(state, group):
             count -= _lease_from(state, session, version, group, count, leases)
     return count
 
 
 def _has_waited_for_match(state: CellState, group: Group) -> bool:
-    return state.time_ms - group.opened_at_ms >= min(_MAX_MATCHING_WAIT_MS, state.step_duration_ms)
+    return state.time_ms - group.opened_at_ms >= min(
+        _MAX_MATCHING_WAIT_MS, state.scheduling.step_duration_ms
+    )
 
 
 def _record_refusal(state: CellState, session: Session) -> None:
-    state.step.is_limited = True
+    state.batches.step.is_limited = True
     record_contention(state, state.workers[session.worker_id])
 
 
@@ -223,7 +242,7 @@ def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, 
         allowed_count = max(0, min(allowed_count, compute_account_capacity(state, worker)))
     if allowed_count < count:
         count, wait_reason = allowed_count, WaitReason.THROTTLED
-    if state.time_ms < state.contended_until_ms:
+    if state.time_ms < state.scheduling.contended_until_ms:
         is_restricted = True
         if (allowed_count := count_contended_leases(state, worker)) < count:
             count, wait_reason = allowed_count, WaitReason.STANDBY
@@ -261,13 +280,17 @@ def _lease_open_tasks(
 def _find_open_groups(
     state: CellState, session: Session, pool_size: int, limit: int
 ) -> Iterable[Group]:
-    while len(state.open_group_ids) < pool_size and find_admission_block(state) is None:
+    while len(state.scheduling.open_group_ids) < pool_size and find_admission_block(state) is None:
         open_group(state, session.lacks_tools)
     # `_lease_waiting_tasks` has given the session its share of the other reopened groups.
-    reopened_ids = _select_group_ids(state, session, state.reopened_group_ids, limit)
-    group_ids = [key for key in reopened_ids if not _has_waited_for_match(state, state.groups[key])]
-    group_ids += _select_group_ids(state, session, state.open_group_ids, limit)
-    groups = map(state.groups.__getitem__, group_ids)
+    reopened_ids = _select_group_ids(state, session, state.scheduling.reopened_group_ids, limit)
+    group_ids = [
+        key
+        for key in reopened_ids
+        if not _has_waited_for_match(state, state.scheduling.groups[key])
+    ]
+    group_ids += _select_group_ids(state, session, state.scheduling.open_group_ids, limit)
+    groups = map(state.scheduling.groups.__getitem__, group_ids)
     return sort_by_fit(state, session, list(groups)) if pool_size else groups
 
 
@@ -276,7 +299,9 @@ def _select_group_ids(
 ) -> Iterable[int]:
     """Return the first `limit` groups that the session has the tools for."""
     if session.lacks_tools:
-        group_ids = (key for key in group_ids if can_run_group(state, session, state.groups[key]))
+        group_ids = (
+            key for key in group_ids if can_run_group(state, session, state.scheduling.groups[key])
+        )
     return islice(group_ids, limit)
 
 
@@ -284,7 +309,7 @@ def _lease_from(
     state: CellState, session: Session, version: int, group: Group, limit: int, leases: list[Sample]
 ) -> int:
     """Lease the session's even share of the group, so that no group waits on one machine."""
-    share = -(-state.settings.group_size // len(state.sessions))
+    share = -(-state.settings.group_size // len(state.scheduling.sessions))
     task_ids = group.open_task_ids
     if group.failed_accounts_by_task:
         account = state.workers[session.worker_id].account
@@ -325,7 +350,7 @@ def _is_suitable(
         return True
     if group.avoided_worker_id is not None:
         # Not after a timeout: the worker may still reveal the lost lease's sample.
-        if state.online_worker_count == 1 and group.reported_failures:
+        if state.scheduling.online_worker_count == 1 and group.reported_failures:
             return True
         # Each chance at a reopened task costs a delivery, and the time to use it is unknown.
         if state.time_ms < group.opened_at_ms or not session.delivery_credit:
@@ -341,6 +366,6 @@ def _is_suitable(
         state, group, state.workers[session.worker_id].account
     ):
         return False
-    available_ms = (state.settings.max_lag + 1) * state.step_duration_ms / 2
+    available_ms = (state.settings.max_lag + 1) * state.scheduling.step_duration_ms / 2
     token_budget = session.tokens_per_ms * available_ms
     return is_placed or token_budget == 0 or group.expected_token_count <= token_budget

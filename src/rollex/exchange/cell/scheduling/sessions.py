@@ -5,19 +5,13 @@ from itertools import islice
 
 from rollex.exchange.cell.accounts import check_not_banned, get_worker
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
-from rollex.exchange.cell.leases import abandon_sample, hold_lease, lose_lease
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
-from rollex.exchange.cell.losses import record_worker_error
-from rollex.exchange.cell.state import (
-    CellState,
-    LeaseLoss,
-    Session,
-    Worker,
-    decrement_count,
-    increment_count,
-)
-from rollex.exchange.cell.tasks import is_task_open, take_open_task
-from rollex.exchange.cell.throttling import record_session
+from rollex.exchange.cell.scheduling.leases import abandon_sample, hold_lease, lose_lease
+from rollex.exchange.cell.scheduling.losses import record_worker_error
+from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
+from rollex.exchange.cell.scheduling.tasks import is_task_open, take_open_task
+from rollex.exchange.cell.scheduling.throttling import record_session
+from rollex.exchange.cell.state import CellState, Worker, decrement_count, increment_count
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S, MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
 from rollex.protocol.messages import Welcome
@@ -33,7 +27,7 @@ def attach_session(
 ) -> Welcome:
     """Open or resume a session, and make the ledger and the worker agree on its leases."""
     worker_id = state.worker_ids_by_key.get(operation.public_key)
-    session = state.sessions.get(operation.session_id)
+    session = state.scheduling.sessions.get(operation.session_id)
     if session is not None and session.worker_id != worker_id:
         raise RefusedError(Reason.CONFLICT, f"session_id {operation.session_id} is in use")
     worker = enroll_worker() if worker_id is None else state.workers[worker_id]
@@ -53,7 +47,7 @@ def attach_session(
 
 
 def get_session(state: CellState, worker_id: int, session_id: int) -> Session:
-    session = state.sessions.get(session_id)
+    session = state.scheduling.sessions.get(session_id)
     # A ban ends the worker's sessions.
     if session is None or session.worker_id != worker_id:
         check_not_banned(state, get_worker(state, worker_id))
@@ -62,7 +56,7 @@ def get_session(state: CellState, worker_id: int, session_id: int) -> Session:
 
 
 def renew_session(state: CellState, session: Session) -> None:
-    del state.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
+    del state.scheduling.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
     session.last_seen_ms = state.time_ms
     index_session(state, session)
 
@@ -70,26 +64,34 @@ def renew_session(state: CellState, session: Session) -> None:
 def index_session(state: CellState, session: Session) -> None:
     """Record `session` as the most recently seen."""
     try:
-        state.session_ids_by_second[session.last_seen_ms // 1000][session.session_id] = None
+        state.scheduling.session_ids_by_second[session.last_seen_ms // 1000][session.session_id] = (
+            None
+        )
     except KeyError:
-        state.session_ids_by_second[session.last_seen_ms // 1000] = {session.session_id: None}
+        state.scheduling.session_ids_by_second[session.last_seen_ms // 1000] = {
+            session.session_id: None
+        }
 
 
 def iterate_sessions(state: CellState) -> Iterator[Session]:
     """Yield the sessions, least recently seen first."""
-    return (state.sessions[key] for keys in state.session_ids_by_second.values() for key in keys)
+    return (
+        state.scheduling.sessions[key]
+        for keys in state.scheduling.session_ids_by_second.values()
+        for key in keys
+    )
 
 
 def set_session_version(state: CellState, session: Session, version: int | None) -> None:
     if session.version is not None:
-        decrement_count(state.session_counts_by_version, session.version)
+        decrement_count(state.scheduling.session_counts_by_version, session.version)
     if version is not None:
-        increment_count(state.session_counts_by_version, version)
+        increment_count(state.scheduling.session_counts_by_version, version)
     session.version = version
 
 
 def set_slot_count(state: CellState, session: Session, slot_count: int) -> None:
-    state.slot_count += slot_count - session.slot_count
+    state.scheduling.slot_count += slot_count - session.slot_count
     session.slot_count = slot_count
     record_session(state.workers[session.worker_id], session)
 
@@ -113,28 +115,28 @@ def detach_session(state: CellState, operation: DetachSession) -> None:
 def end_session(state: CellState, session: Session, loss: LeaseLoss) -> None:
     for sample_id in list(session.leases):
         lose_lease(state, state.samples[sample_id], loss)
-    del state.sessions[session.session_id]
-    del state.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
+    del state.scheduling.sessions[session.session_id]
+    del state.scheduling.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
     set_session_version(state, session, None)
     worker = state.workers[session.worker_id]
     worker.session_ids.remove(session.session_id)
-    state.online_worker_count -= not worker.session_ids
-    state.slot_count -= session.slot_count
+    state.scheduling.online_worker_count -= not worker.session_ids
+    state.scheduling.slot_count -= session.slot_count
     charge_failed_key(state, worker)
 
 
 def expire_sessions(state: CellState, limit: int) -> bool:
     """End up to `limit` silent sessions, and return whether the limit was reached."""
     # Finding the first session skips the entries that renewals have deleted, so it is done rarely.
-    if state.time_ms < state.next_session_expiry_ms:
+    if state.time_ms < state.scheduling.next_session_expiry_ms:
         return False
-    state.session_ids_by_second = {
-        second: keys for second, keys in state.session_ids_by_second.items() if keys
+    state.scheduling.session_ids_by_second = {
+        second: keys for second, keys in state.scheduling.session_ids_by_second.items() if keys
     }
     expired = []
     for session in islice(iterate_sessions(state), limit):
-        state.next_session_expiry_ms = session.last_seen_ms + _SESSION_TIMEOUT_MS + 1
-        if state.time_ms < state.next_session_expiry_ms:
+        state.scheduling.next_session_expiry_ms = session.last_seen_ms + _SESSION_TIMEOUT_MS + 1
+        if state.time_ms < state.scheduling.next_session_expiry_ms:
             break
         expired.append(session)
     for session in expired:
@@ -155,7 +157,7 @@ def _record_connection(worker: Worker, operation: AttachSession) -> None:
 
 def _open_session(state: CellState, worker: Worker, operation: AttachSession) -> Session:
     if len(worker.session_ids) >= MAX_SESSIONS_PER_WORKER:
-        sessions = [state.sessions[session_id] for session_id in worker.session_ids]
+        sessions = [state.scheduling.sessions[session_id] for session_id in worker.session_ids]
         least_recent = min(sessions, key=lambda session: session.last_seen_ms)
         silence_ms = state.time_ms - least_recent.last_seen_ms
         if silence_ms < _MIN_EVICTED_SILENCE_MS:
@@ -167,9 +169,9 @@ def _open_session(state: CellState, worker: Worker, operation: AttachSession) ->
             )
         end_session(state, least_recent, LeaseLoss.RELEASED)
     session = Session(operation.session_id, worker.worker_id, 0, state.time_ms)
-    state.sessions[session.session_id] = session
+    state.scheduling.sessions[session.session_id] = session
     index_session(state, session)
-    state.online_worker_count += not worker.session_ids
+    state.scheduling.online_worker_count += not worker.session_ids
     worker.session_ids.append(session.session_id)
     return session
 
@@ -185,7 +187,7 @@ def _resume_lease(state: CellState, session: Session, sample_id: int) -> bool:
         sample.state < ACKNOWLEDGED
         and state.is_fresh(sample)
         # The overdue scan visits each lease once.
-        and sample_id > state.overdue_cursor
+        and sample_id > state.scheduling.overdue_cursor
         and is_task_open(state, sample.task_id)
     )
     if can_resume:

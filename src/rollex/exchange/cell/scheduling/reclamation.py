@@ -6,11 +6,12 @@ not told to stop, and still wins if it reveals first.
 
 from itertools import islice
 
-from rollex.exchange.cell.disk_space import count_free_bytes
-from rollex.exchange.cell.leases import lose_lease
-from rollex.exchange.cell.shares import is_borrowing, restrict_borrower
-from rollex.exchange.cell.state import CellState, LeaseLoss, Session, Worker
-from rollex.exchange.cell.throttling import is_reliable
+from rollex.exchange.cell.retention.disk_space import count_free_bytes
+from rollex.exchange.cell.scheduling.leases import lose_lease
+from rollex.exchange.cell.scheduling.shares import is_borrowing, restrict_borrower
+from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
+from rollex.exchange.cell.scheduling.throttling import is_reliable
+from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.samples import Sample
 
 # A lease is late after this many times the fleet's mean duration.
@@ -25,17 +26,17 @@ _MAX_SKIPPED_LEASES = 16
 
 def mark_late_leases(state: CellState, limit: int) -> bool:
     """Test up to `limit` sample IDs, and return whether the limit ended the scan."""
-    late_ms = _LATE_FACTOR * state.mean_lease_ms or state.step_duration_ms
+    late_ms = _LATE_FACTOR * state.scheduling.mean_lease_ms or state.scheduling.step_duration_ms
     cutoff_ms = state.time_ms - max(late_ms, _MIN_LATE_MS)
-    cursor = max(state.late_cursor, state.overdue_cursor)
+    cursor = max(state.scheduling.late_cursor, state.scheduling.overdue_cursor)
     last_id = min(cursor + limit, state.last_sample_id)
     for sample in state.samples.iterate_range(cursor + 1, last_id):
         if sample.leased_at_ms > cutoff_ms:
-            state.late_cursor = sample.sample_id - 1
+            state.scheduling.late_cursor = sample.sample_id - 1
             return False
         if sample.session_id:
-            state.late_lease_ids[sample.sample_id] = None
-    state.late_cursor = last_id
+            state.scheduling.late_lease_ids[sample.sample_id] = None
+    state.scheduling.late_cursor = last_id
     return last_id < state.last_sample_id
 
 
@@ -44,7 +45,7 @@ def reclaim_leases(
 ) -> int:
     """Reopen up to `count` tasks for `session` that other accounts borrow; return how many."""
     requester = state.workers[session.worker_id]
-    late_ids, reclaimed_count = state.late_lease_ids, 0
+    late_ids, reclaimed_count = state.scheduling.late_lease_ids, 0
     for sample in state.samples.find_all([*islice(late_ids, count + _MAX_SKIPPED_LEASES)]):
         holder = state.workers[sample.worker_id]
         if is_borrowed := (
@@ -67,7 +68,7 @@ def reclaim_leases(
 
 def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bool:
     """No spare task is admitted at `max_lag = 0` or the disk limit, so the step needs each one."""
-    blocking_ms = max(_BLOCKING_FACTOR * state.mean_lease_ms, _MIN_BLOCKING_MS)
+    blocking_ms = max(_BLOCKING_FACTOR * state.scheduling.mean_lease_ms, _MIN_BLOCKING_MS)
     return (
         (state.settings.max_lag == 0 or count_free_bytes(state) <= 0)
         and state.time_ms - sample.leased_at_ms >= blocking_ms

@@ -8,8 +8,9 @@ nothing. Anyone may borrow idle capacity (journal/fair-shares.md).
 
 import math
 
-from rollex.exchange.cell.state import CellState, Share, Worker
-from rollex.exchange.cell.task_limit import compute_task_limit
+from rollex.exchange.cell.scheduling.state import Share
+from rollex.exchange.cell.scheduling.task_limit import compute_task_limit
+from rollex.exchange.cell.state import CellState, Worker
 
 # Leases that a worker is entitled to with no recent delivery.
 _BASE_LEASE_COUNT = 2
@@ -32,60 +33,60 @@ _MIN_SUPPLY_WINDOW = 256
 
 def get_share(state: CellState, worker: Worker) -> Share:
     """Return the share of the worker's account."""
-    return decay_share(state, state.shares[worker.account])
+    return decay_share(state, state.scheduling.shares[worker.account])
 
 
 def decay_share(state: CellState, share: Share) -> Share:
     """Bring `share` to the current period. Halving is exact, so all replicas agree."""
-    if exponent := share.period - state.share_period:
+    if exponent := share.period - state.scheduling.share_period:
         share.delivery_count = math.ldexp(share.delivery_count, exponent)
         share.loss_count = math.ldexp(share.loss_count, exponent)
-        share.period = state.share_period
+        share.period = state.scheduling.share_period
     return share
 
 
 def advance_period(state: CellState) -> None:
-    period_ms = max(_LEASE_DURATIONS_PER_PERIOD * state.mean_lease_ms, _MIN_PERIOD_MS)
-    if state.time_ms - state.share_period_started_at_ms >= period_ms:
-        state.share_period += 1
-        state.share_period_started_at_ms = state.time_ms
-        state.fleet_delivery_count /= 2
-        decay_share(state, state.newcomer_share)
+    period_ms = max(_LEASE_DURATIONS_PER_PERIOD * state.scheduling.mean_lease_ms, _MIN_PERIOD_MS)
+    if state.time_ms - state.scheduling.share_period_started_at_ms >= period_ms:
+        state.scheduling.share_period += 1
+        state.scheduling.share_period_started_at_ms = state.time_ms
+        state.scheduling.fleet_delivery_count /= 2
+        decay_share(state, state.scheduling.newcomer_share)
 
 
 def count_delivery(state: CellState, worker: Worker, lease_ms: float) -> None:
-    share = state.shares[worker.account]
-    if share.period != state.share_period:
+    share = state.scheduling.shares[worker.account]
+    if share.period != state.scheduling.share_period:
         decay_share(state, share)
     share.delivery_count += 1.0
     # Accounts have equal weight and outliers are clipped, so that one account cannot set the pace.
-    mean_ms = state.mean_lease_ms or lease_ms
+    mean_ms = state.scheduling.mean_lease_ms or lease_ms
     deviation_ms = lease_ms - mean_ms if lease_ms < 2.0 * mean_ms else mean_ms
-    state.mean_lease_ms = mean_ms + _ACCOUNT_WEIGHT * deviation_ms / share.delivery_count
-    state.fleet_delivery_count += 1.0
+    state.scheduling.mean_lease_ms = mean_ms + _ACCOUNT_WEIGHT * deviation_ms / share.delivery_count
+    state.scheduling.fleet_delivery_count += 1.0
     if worker.probation_remaining:
-        state.newcomer_share.delivery_count += 1
+        state.scheduling.newcomer_share.delivery_count += 1
     share.supply_count = get_supply_count(state, share) + 1.0
-    share.supply_period, share.failed_group_count = state.supply_period, 0
-    state.fleet_supply_count += 1.0
-    count = state.fleet_supply_count
+    share.supply_period, share.failed_group_count = state.scheduling.supply_period, 0
+    state.scheduling.fleet_supply_count += 1.0
+    count = state.scheduling.fleet_supply_count
     if count >= _MIN_SUPPLY_WINDOW and count >= 2 * state.settings.min_batch_samples:
-        state.fleet_supply_count /= 2
-        state.supply_period += 1
+        state.scheduling.fleet_supply_count /= 2
+        state.scheduling.supply_period += 1
 
 
 def get_supply_count(state: CellState, share: Share) -> float:
     """Unlike `delivery_count`, it does not decay while the fleet waits for the learner."""
-    return math.ldexp(share.supply_count, share.supply_period - state.supply_period)
+    return math.ldexp(share.supply_count, share.supply_period - state.scheduling.supply_period)
 
 
 def restrict_borrower(state: CellState, worker: Worker) -> None:
     """After a lease had to be reclaimed from `worker`, stop it from borrowing again."""
     share = get_share(state, worker)
     share.delivery_count = max(0.0, share.delivery_count - _DELIVERIES_PER_RECLAIMED_LEASE)
-    if share.restricted_until_period <= state.share_period:
+    if share.restricted_until_period <= state.scheduling.share_period:
         share.debt_period_count = 0.0
-    share.restricted_until_period = state.share_period + _RESTRICTED_PERIOD_COUNT
+    share.restricted_until_period = state.scheduling.share_period + _RESTRICTED_PERIOD_COUNT
     if worker.probation_remaining:
         _add_newcomer_debt(state, share)
 
@@ -93,20 +94,25 @@ def restrict_borrower(state: CellState, worker: Worker) -> None:
 def record_contention(state: CellState, worker: Worker) -> None:
     """Call when the admission limit refuses `worker`. What the next step frees is then not idle."""
     if compute_account_capacity(state, worker) > 0:
-        state.contended_until_ms = state.time_ms + max(state.step_duration_ms, _MIN_PERIOD_MS)
+        state.scheduling.contended_until_ms = state.time_ms + max(
+            state.scheduling.step_duration_ms, _MIN_PERIOD_MS
+        )
 
 
 def can_borrow(state: CellState, worker: Worker) -> bool:
-    period = state.share_period
-    if worker.probation_remaining and period < state.newcomer_share.restricted_until_period:
+    period = state.scheduling.share_period
+    if (
+        worker.probation_remaining
+        and period < state.scheduling.newcomer_share.restricted_until_period
+    ):
         return False
-    return period >= state.shares[worker.account].restricted_until_period
+    return period >= state.scheduling.shares[worker.account].restricted_until_period
 
 
 def compute_account_capacity(state: CellState, worker: Worker) -> int:
     """Return how many more leases `worker` is entitled to. It is negative while it borrows."""
     share = get_share(state, worker)
-    held_count = sum(len(state.sessions[key].leases) for key in worker.session_ids)
+    held_count = sum(len(state.scheduling.sessions[key].leases) for key in worker.session_ids)
     return _BASE_LEASE_COUNT + max(int(share.delivery_count) - share.lease_count, -held_count)
 
 
@@ -116,7 +122,7 @@ def count_contended_leases(state: CellState, worker: Worker) -> int:
     Its share decays while it is on standby, so it may also fill as many slots as it has ever
     delivered samples. Those leases are borrowed, and can be reclaimed.
     """
-    sessions = [state.sessions[key] for key in worker.session_ids]
+    sessions = [state.scheduling.sessions[key] for key in worker.session_ids]
     slot_count = max(session.slot_count for session in sessions)
     proven_count = min(slot_count, worker.acknowledged_count, _MAX_PROVEN_SLOTS)
     held_count = sum(len(session.leases) for session in sessions)
@@ -126,7 +132,10 @@ def count_contended_leases(state: CellState, worker: Worker) -> int:
 def compute_newcomer_capacity(state: CellState) -> int:
     """Return how many more leases the workers on probation are entitled to, all together."""
     base_count = _compute_newcomer_base_count(state)
-    return int(base_count + state.newcomer_share.delivery_count) - state.probation_lease_count
+    return (
+        int(base_count + state.scheduling.newcomer_share.delivery_count)
+        - state.scheduling.probation_lease_count
+    )
 
 
 def is_borrowing(state: CellState, worker: Worker) -> bool:
@@ -148,11 +157,14 @@ def _add_newcomer_debt(state: CellState, share: Share) -> None:
         _RESTRICTED_PERIOD_COUNT - share.debt_period_count,
     )
     share.debt_period_count += period_count
-    end_period = state.newcomer_debt_end_period = min(
-        max(state.newcomer_debt_end_period, state.share_period) + period_count,
-        state.share_period + 2.0 * _RESTRICTED_PERIOD_COUNT,
+    end_period = state.scheduling.newcomer_debt_end_period = min(
+        max(state.scheduling.newcomer_debt_end_period, state.scheduling.share_period)
+        + period_count,
+        state.scheduling.share_period + 2.0 * _RESTRICTED_PERIOD_COUNT,
     )
-    state.newcomer_share.restricted_until_period = round(end_period) - _RESTRICTED_PERIOD_COUNT
+    state.scheduling.newcomer_share.restricted_until_period = (
+        round(end_period) - _RESTRICTED_PERIOD_COUNT
+    )
 
 
 def _compute_newcomer_base_count(state: CellState) -> float:

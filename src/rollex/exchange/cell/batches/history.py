@@ -13,7 +13,7 @@ MAX_SPACED_POINT_COUNT = 512
 
 
 def record_history(state: CellState) -> None:
-    step = replace(state.step_summaries[-1], metrics=dict(state.latest_metrics))
+    step = replace(state.batches.step_summaries[-1], metrics=dict(state.batches.latest_metrics))
     point = HistoryPoint(
         step,
         copy.deepcopy(state.totals),
@@ -21,8 +21,8 @@ def record_history(state: CellState) -> None:
         len(state.verification.audits),
     )
     stride = 1 << (step.version // MAX_SPACED_POINT_COUNT).bit_length()
-    state.history = [
+    state.batches.history = [
         kept
-        for kept in [*state.history, point]
+        for kept in [*state.batches.history, point]
         if kept.step.version % stride == 0 or step.version - kept.step.version < RECENT_POINT_COUNT
     ]

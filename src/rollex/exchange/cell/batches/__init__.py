@@ -1,0 +1,1 @@
+"""Claims, seals and consumption: how verified samples reach the learner."""

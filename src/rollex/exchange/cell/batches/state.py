@@ -1,0 +1,85 @@
+"""The records of a cell's claims, batches and steps."""
+
+from enum import IntEnum
+
+from msgspec import Struct, field
+
+from rollex.exchange.tables import IdSet
+from rollex.protocol.batches import BatchContents, BatchId
+from rollex.protocol.history import HistoryPoint
+from rollex.protocol.records import (
+    StepSummary,
+)
+from rollex.protocol.rewards import SignalGap
+from rollex.protocol.samples import GroupStatistics
+
+
+class FirstPart(Struct, array_like=True, gc=False):
+    """The members of a split group that were consumed or verified at its first seal."""
+
+    consumed: GroupStatistics
+    # The others' workers and rewards, by task ID.
+    rewards: dict[int, tuple[int, float | None]]
+
+
+class AbortAction(IntEnum):
+    """What happens to a prepared sample if its batch is aborted, in order of precedence."""
+
+    RELEASE = 0
+    AUDIT = 1
+    EXCLUDE = 2
+
+
+class OpenStep(Struct):
+    """The totals of the step in progress."""
+
+    started_at_ms: int = 0
+    lag_counts: list[int] = []
+    token_count: int = 0
+    reward_sum: float = 0.0
+    zero_signal_count: int = 0
+    split_count: int = 0
+    # Whether the task limit has refused a demand.
+    is_limited: bool = False
+    # The unsealed samples in complete groups: at the start, and the fewest after a seal.
+    initial_backlog: int = 0
+    min_backlog: int | None = None
+    # The largest `min_count` for which a rank has reported waiting. See `ClaimSamples`.
+    awaited_count: int = 0
+    # Whether the rewards of a consumed group differed.
+    has_signal: bool = False
+    # Whether a sample without companions differed from its prior.
+    has_prior_signal: bool = False
+    # Whether a consumed group had several rewards.
+    has_compared_group: bool = False
+
+
+class BatchState(Struct):
+    # Groups whose unclaimed tasks are all verified, mapped to their verified count.
+    complete_groups: dict[int, int] = {}
+    complete_sample_count: int = 0
+    # One byte per group from `first_flagged_group_id` on: 1 if it is incomplete and has a verified
+    # sample. Unlike a dict, it can be searched in order of ID.
+    waiting_group_flags: bytearray = field(default_factory=bytearray)
+    first_flagged_group_id: int = 0
+
+    # By rank, the index and the samples of its last claim.
+    last_claims: dict[int, tuple[int, list[int]]] = {}
+    # Pages that are known to have no verified sample in its last fresh step.
+    searched_page_indexes: IdSet = {}
+    # Batches that the root has not decided, and their samples, which stay CLAIMED.
+    prepared_batches: dict[BatchId, BatchContents] = {}
+    prepared_ids: dict[int, AbortAction] = {}
+    # Committed batches that the checkpoint does not cover.
+    committed_batches: dict[BatchId, BatchContents] = {}
+    # Those of them that are not wholly CONSUMED yet, with the number of samples that are.
+    # The others stay in `prepared_ids`.
+    consumed_offsets: dict[BatchId, int] = {}
+
+    step: OpenStep = field(default_factory=OpenStep)
+    step_summaries: list[StepSummary] = []
+    history: list[HistoryPoint] = []
+    initial_metrics: dict[str, float] = {}
+    latest_metrics: dict[str, float] = {}
+    signal_gap: SignalGap = field(default_factory=SignalGap)
+    score_status_counts_at_signal: dict[str, int] = {}

@@ -1,0 +1,33 @@
+"""The records of what a cell keeps, and of what it has archived."""
+
+from msgspec import Struct, field
+
+from rollex.exchange.uploads import FileUse
+from rollex.protocol.batches import BatchContents, BatchId
+
+
+class RetentionState(Struct):
+    # Moving averages over the whole fleet.
+    mean_payload_size: float = 0.0
+    # Per page, the IDs that are unissued, not terminal, or consumed after the checkpoint.
+    page_reference_counts: dict[int, int] = {}
+    finished_page_indexes: list[int] = []
+    archived_pages: dict[int, bytes] = {}
+    # The pages below this index have reduced records.
+    reduced_page_count: int = 0
+    # The payloads of the pages below this index are bundled or deleted.
+    bundled_page_count: int = 0
+    # When each later page was archived. Pages that 0.4.0 archived are left out.
+    archive_times_ms: dict[int, int] = {}
+
+    # Batches that the checkpoint covers, whose payloads are still pinned.
+    covered_batches: list[BatchContents] = []
+    # Batches that a checkpoint covers, and that a running backup needs.
+    backup_batches: dict[BatchId, BatchContents] = {}
+
+    # The payloads that the first `counted_ban_count` bans keep, by digest, oldest first.
+    counted_ban_count: int = 0
+    evidence_payload_sizes: dict[bytes, int] = {}
+    evidence_payload_bytes: int = 0
+    # In cell 0, under `disk_limit_mb`.
+    file_use: FileUse = field(default_factory=FileUse)

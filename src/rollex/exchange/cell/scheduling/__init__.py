@@ -1,0 +1,1 @@
+"""Sessions, tasks and leases: who generates what, and how much is admitted."""
