@@ -30,7 +30,7 @@ SAMPLES_PER_ARCHIVE_PAGE = 4
 @contextlib.contextmanager
 def use_small_pages() -> Iterator[None]:
     with contextlib.ExitStack() as stack:
-        for module in ("protocol.samples", "exchange.cell.archive", "exchange.tables"):
+        for module in ("protocol.samples", "exchange.cell.retention.archive", "exchange.tables"):
             name = f"rollex.{module}.SAMPLES_PER_ARCHIVE_PAGE"
             stack.enter_context(mock.patch(name, SAMPLES_PER_ARCHIVE_PAGE))
         yield
