@@ -133,6 +133,19 @@ class ClusterStatus(Struct):
             or None
         )
 
+    @property
+    def redundancy_problem(self) -> str | None:
+        """Which nodes lack their copy of acknowledged data, or None if none does."""
+        return (
+            "; ".join(
+                self._name_cell(cell_index, f"node {node_index} {problem}")
+                for cell_index, cell in enumerate(self.cells)
+                for node_index, node in enumerate(cell.nodes)
+                if (problem := _describe_missing_copies(node))
+            )
+            or None
+        )
+
     def list_voter_problems(self) -> list[str]:
         runs = self.runs_by_cell.items()
         return [self._name_cell(i, text) for i, run in runs for text in list_voter_problems(run)]
@@ -151,6 +164,7 @@ class ClusterStatus(Struct):
             "has_quorum": self.has_quorum,
             "stall_cause": self.stall_cause,
             "no_signal_cause": self.no_signal_cause,
+            "redundancy_problem": self.redundancy_problem,
             "fault_tolerance": self.fault_tolerance,
             "voter_problems": self.list_voter_problems(),
             **({} if (run := self.run) is None else structs.asdict(run) | shortfall),
@@ -250,6 +264,13 @@ async def trust_disks(ledger: LedgerClient) -> CellStatus:
     """Return the nodes' answers to `LedgerClient.trust_disks`, without the run's status."""
     nodes = await ledger.trust_disks()
     return CellStatus(None, nodes, _describe_refusals(ledger))
+
+
+def _describe_missing_copies(node: NodeStatus | None) -> str | None:
+    if node is None or node.is_store_silent:
+        return "does not answer" if node is None else "has no running blob store"
+    count = node.overdue_blob_count
+    return f"lacks a verified copy of {count} blobs" if count else None
 
 
 def _lacks_majority(nodes: list[NodeStatus | None]) -> bool:

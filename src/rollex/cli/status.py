@@ -70,9 +70,9 @@ def check_health(
     """Ask each process of a role whether it can do its job, and say why training has stopped.
 
     Exits with 1 if a process is unhealthy or, for the learner or no role, if training has stopped.
-    With no role, it also exits with 1 if the rewards carry no signal, if one of several cells
-    supplies no samples, if no verifier runs rescores or audits, or if verifier hosts disagree or
-    checks wait for one that is offline.
+    With no role, it also exits with 1 if a ledger node is down or lacks blobs, if the rewards carry
+    no signal, if one of several cells supplies no samples, if no verifier runs rescores or audits,
+    or if verifier hosts disagree or checks wait for one that is offline.
     """
     from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.admin.status import get_cluster_status
@@ -91,6 +91,8 @@ def check_health(
         fields["training"], problems["training"] = _describe_training(status), status.stall_cause
         if role is None:
             problems["signal"] = status.no_signal_cause
+            if problem := status.redundancy_problem:
+                fields["redundancy"] = problems["redundancy"] = problem
             for index, problem in status.find_cell_problems().items():
                 fields[f"cell {index}"] = problems[f"cell {index}"] = problem
             if status.run and (short_pools := describe_short_pools(status.run)):
@@ -112,7 +114,7 @@ def print_nodes(config: "Config", cell: "CellStatus") -> None:
         elif node is None:
             rows.append((index, address, "unreachable", None, None, ""))
         else:
-            reason = node.waiting_reason or ("cell 0" if node.is_root_silent else "")
+            reason = node.describe_waiting_reason() or ("cell 0" if node.is_root_silent else "")
             rows.append((index, address, node.role, node.term, node.applied_index, reason))
     print_table(["NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "WAITING FOR"], rows)
 

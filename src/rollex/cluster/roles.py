@@ -147,7 +147,9 @@ def run_replica_process(config: Config) -> None:
 
     async def check_health(clients: CellClients) -> None:
         status = (await clients.ledger.get_node_statuses())[node_index]
-        reason = "the replica does not answer" if status is None else status.waiting_reason
+        reason = (
+            "the replica does not answer" if status is None else status.describe_waiting_reason()
+        )
         if reason is not None:
             raise UnavailableError(reason)
 
@@ -179,6 +181,8 @@ def run_store_process(config: Config) -> None:
             raise UnavailableError("the store's disk fails or hangs")
         if not REGISTRY.get_sample_value("rollex_store_current"):
             raise UnavailableError("the store is registering or repairing its blobs")
+        if overdue_count := REGISTRY.get_sample_value("rollex_store_overdue_blobs"):
+            raise UnavailableError(f"the store lacks {overdue_count:.0f} live blobs")
 
     # The parent is locked, because only `disk` may create the store's own directory.
     with lock_directory(options.directory.parent):

@@ -28,6 +28,11 @@ class ClusterCollector(Collector):
             "Ledger nodes in the quorum of the cell that has the fewest.",
             min(serving_counts, default=0),
         )
+        yield _build_gauge(
+            "overdue_blobs",
+            "Copies of live blobs that the stores have lacked for several seconds.",
+            sum(node.overdue_blob_count for node in status.nodes if node is not None),
+        )
         if len(status.cells) > 1:
             problems = status.find_cell_problems()
             values = {str(index): index not in problems for index in range(len(status.cells))}

@@ -22,6 +22,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     is_registered: bool = True
     # The size of the store's files, with garbage and spare packs.
     disk_bytes: int = 0
+    # Live blobs that the store has lacked for several seconds.
+    overdue_count: int = 0
     # Set while the store's writes hang or fail.
     disk_fault: str | None = None
     # Set while the store refuses puts for lack of space.

@@ -87,6 +87,8 @@ class PackWriter:
         self._is_failing = False
         self._callback_error: Exception | None = None
         self._written_bytes = _WRITTEN_BYTES.labels(queue_name)
+        # The series must exist at 0, or Prometheus sees no increase at the first error.
+        self._write_errors = _WRITE_ERRORS.labels(queue_name)
         self._commit_seconds = _COMMIT_SECONDS.labels(queue_name)
 
     def queue_blobs(self, blobs: Sequence[Blob], on_done: WriteCallback) -> None:
@@ -225,7 +227,7 @@ class PackWriter:
         return pack or await self._directory.open_pack(self._reserve_share)
 
     def _fail_writes(self, error: OSError) -> None:
-        _WRITE_ERRORS.labels(self._queue_name).inc()
+        self._write_errors.inc()
         if not self._is_failing:
             self._is_failing = True
             _logger.error(

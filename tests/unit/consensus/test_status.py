@@ -7,6 +7,7 @@ from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState
 from rollex.consensus.follower import Follower
 from rollex.ledger.blob_feed import BlobFeed, FeedRequest, FeedUpdate
+from rollex.ledger.client.replica_protocol import STORE_BEHIND_REASON
 from rollex.ledger.replica.applier import Applier
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.status import describe_waiting_reason
@@ -36,3 +37,6 @@ def test_node_is_not_reported_as_repaired_while_its_store_lacks_kept_blobs() -> 
 
     poll_feed(FeedRequest(update.position, update.check_id, unrepaired_count=0))
     assert describe_waiting_reason(core, None) is None
+
+    poll_feed(FeedRequest(update.position, update.check_id, 0, overdue_count=5))
+    assert describe_waiting_reason(core, None) == STORE_BEHIND_REASON

@@ -7,7 +7,12 @@ import pytest
 
 from rollex.exchange.blobs import BlobTable
 from rollex.ledger.blob_feed import BlobFeed
-from rollex.ledger.blobstore.inventory import ABSENT_RETRY_DELAY_S, DIGESTS_PER_STEP, Inventory
+from rollex.ledger.blobstore.inventory import (
+    ABSENT_RETRY_DELAY_S,
+    DIGESTS_PER_STEP,
+    OVERDUE_DELAY_S,
+    Inventory,
+)
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH
 
 A, B = b"a" * 32, b"b" * 32
@@ -21,10 +26,10 @@ class Node:
         self.feed = BlobFeed(0, 0)
         self.inventory = Inventory(0, stored_digests, Random(0))
 
-    def poll_feed(self, time_ms: int) -> list[bytes]:
+    def poll_feed(self, time_ms: int, now_s: float = 0) -> list[bytes]:
         """Apply one update and return the garbage."""
         update = self.feed.create_update(self.inventory.create_feed_request(), self.table, time_ms)
-        for _ in self.inventory.apply_update_in_steps(update, now_s=0):
+        for _ in self.inventory.apply_update_in_steps(update, now_s):
             assert self.inventory.collect_garbage() == []
         return self.inventory.collect_garbage()
 
@@ -268,3 +273,40 @@ def test_kept_blobs_delay_the_end_of_the_repair_but_not_the_vote() -> None:
         0,
         True,
     )
+
+
+def test_blob_is_overdue_while_it_has_been_missing_for_the_delay() -> None:
+    node = Node()
+    node.register_store()
+    node.table.pin(A, 1)
+    node.poll_feed(3)
+    node.table.pin(B, 1)
+    node.poll_feed(4, now_s=OVERDUE_DELAY_S)
+    assert node.inventory.overdue_count == 0
+
+    node.poll_feed(5, now_s=OVERDUE_DELAY_S + 1)
+    assert node.inventory.create_feed_request().overdue_count == 1
+    node.table.unpin(A, 0, retain=True)
+    node.poll_feed(6, now_s=2 * OVERDUE_DELAY_S + 1)
+    assert node.inventory.overdue_count == 2
+
+    node.inventory.record_copies([A])
+    node.table.unpin(B, 0, retain=False)
+    node.poll_feed(7, now_s=2 * OVERDUE_DELAY_S + 2)
+    assert node.inventory.overdue_count == 0
+
+
+def test_corrupt_blob_becomes_overdue_unless_no_peer_has_it() -> None:
+    node = Node()
+    node.register_store()
+    node.table.pin(A, 1)
+    node.poll_feed(3)
+    node.inventory.record_copies([A])
+    node.inventory.record_corruption(A, now_s=5)
+    node.poll_feed(4, now_s=OVERDUE_DELAY_S + 1)
+    assert node.inventory.overdue_count == 0
+    node.poll_feed(5, now_s=OVERDUE_DELAY_S + 6)
+    assert node.inventory.overdue_count == 1
+
+    node.inventory.finish_repairs([A], {A}, now_s=OVERDUE_DELAY_S + 6)
+    assert (node.inventory.overdue_count, node.inventory.missing_count) == (0, 1)

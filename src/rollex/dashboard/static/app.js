@@ -105,7 +105,8 @@ function renderNodes(nodes) {
   const badges = nodes.map((node, index) => {
     const state = node === null || node.is_store_silent ? "bad" : node.waiting_reason ? "waiting" : "good";
     const name = nodes.length > 3 ? `cell ${Math.floor(index / 3)} ledger ${index % 3}` : `ledger ${index}`;
-    const badge = createElement("span", `badge ${state}`, `${name} · ${node?.is_store_silent ? "store unreachable" : (node?.role ?? "unreachable")}`);
+    const missing = node?.overdue_blob_count ? `, lacks ${formatCount(node.overdue_blob_count)} blobs` : "";
+    const badge = createElement("span", `badge ${state}`, `${name} · ${node?.is_store_silent ? "store unreachable" : (node?.role ?? "unreachable") + missing}`);
     badge.title = node?.waiting_reason ?? "";
     return badge;
   });

@@ -8,6 +8,7 @@ receipts of all earlier runs of this store. No later log entry can then pin it w
 this store.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator
 from random import Random
 
@@ -25,6 +26,8 @@ REPAIR_DELAY_S = 1.0
 REPAIR_RETRY_DELAY_S = 0.5
 # The delay before peers that lacked a blob are asked for it again.
 ABSENT_RETRY_DELAY_S = 10.0
+# A blob that has been missing for this long makes the node unhealthy.
+OVERDUE_DELAY_S = 10.0
 # Bounds how long a step of an update, `collect_garbage` or `take_repairs` holds the event loop.
 DIGESTS_PER_STEP = 512
 # Random low bits keep incarnations distinct when a store sees an old ledger state.
@@ -44,6 +47,9 @@ class _BlobRecord(Struct, gc=False):
     update_number: int = 0
     # The number of the latest repair check that does not wait for the blob.
     check_number: int = 0
+    # While it is missing: the local time from which it is overdue, and whether it counts as such.
+    overdue_at_s: float = 0.0
+    is_overdue: bool = False
 
 
 class Inventory:
@@ -73,11 +79,15 @@ class Inventory:
         self.record_unverified_copies(list(stored_digests))
         # Due in local seconds, by whether the blobs are pinned. Every missing blob is in here.
         self._repairs = {True: DigestSchedule(), False: DigestSchedule()}
+        # Due in local seconds, at `overdue_at_s`.
+        self._overdue_checks = DigestSchedule()
         # A repair check begins with each registration, and when the replica asks for one.
         self._check_number = 0
         self._check_id: int | None = None
         # The live blobs without a verified copy. Sets of them would hold the event loop too long.
         self.missing_count = 0
+        # Those that have been missing for OVERDUE_DELAY_S, unless no peer has them either.
+        self.overdue_count = 0
         # Those that have had no verified copy since the check began. Only the pinned ones delay
         # the node's vote, but the node is not repaired until it has all.
         self._unrepaired_count = 0
@@ -124,6 +134,7 @@ class Inventory:
             self._unrepaired_count,
             self.is_registered,
             disk_bytes,
+            self.overdue_count,
         )
 
     def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:
@@ -139,12 +150,16 @@ class Inventory:
         due_at_s = now_s + (0 if update.is_complete else REPAIR_DELAY_S)
         for data, is_pinned in ((update.kept, False), (update.pinned, True)):
             for digests in _split_steps(data):
-                self._add_live(digests, is_pinned, due_at_s)
+                self._add_live(digests, is_pinned, due_at_s, now_s)
                 yield
         for digests in (
             self._find_unlisted() if update.is_complete else _split_steps(update.deleted)
         ):
             self._remove_live(digests, update.revocation_times_ms)
+            yield
+        while digests_due := self._overdue_checks.pop_batch(now_s):
+            for record in self._find_missing(digests_due).values():
+                self._set_overdue(record, record.overdue_at_s < now_s)
             yield
         self._finish_update(update, now_s)
 
@@ -169,6 +184,8 @@ class Inventory:
             record.is_verified = False
             record.check_number = self._check_number
             if record.is_live:
+                record.overdue_at_s, record.is_overdue = now_s + OVERDUE_DELAY_S, False
+                self._overdue_checks.add_digests(record.overdue_at_s, [digest])
                 self._add_to_missing_counts(record, 1)
                 self._repairs[record.is_pinned].add_digests(now_s, [digest])
 
@@ -191,15 +208,15 @@ class Inventory:
                     garbage.append(digest)
         return garbage
 
-    def take_repairs(self, now_s: float) -> list[bytes]:
+    def take_repairs(self, now_s: float, max_count: int = DIGESTS_PER_BATCH) -> list[bytes]:
         """Return missing blobs to fetch, pinned ones first. Report back with `finish_repairs`."""
         digests: list[bytes] = []
         check_count = 0
         for is_pinned in (True, False):
             while (
-                len(digests) < DIGESTS_PER_BATCH
+                len(digests) < max_count
                 and check_count < DIGESTS_PER_STEP
-                and (batch := self._repairs[is_pinned].pop_batch(now_s))
+                and (batch := self._repairs[is_pinned].pop_batch(now_s, max_count - len(digests)))
             ):
                 check_count += len(batch)
                 digests += self._find_missing(batch)
@@ -221,6 +238,8 @@ class Inventory:
                 self._add_to_missing_counts(record, -1)
                 record.check_number = self._check_number
                 self._add_to_missing_counts(record, 1)
+                record.overdue_at_s = math.inf
+                self._set_overdue(record, False)
             retries.setdefault((record.is_pinned, delay_s), []).append(digest)
         for (is_pinned, delay_s), retried_digests in retries.items():
             self._repairs[is_pinned].add_digests(now_s + delay_s, retried_digests)
@@ -285,8 +304,10 @@ class Inventory:
                     record.bulk_expires_at_ms = 0
         self._garbage_checks.add_digests(0, digests)
 
-    def _add_live(self, digests: list[bytes], is_pinned: bool, due_at_s: float) -> None:
-        unscheduled = []
+    def _add_live(
+        self, digests: list[bytes], is_pinned: bool, due_at_s: float, now_s: float
+    ) -> None:
+        unscheduled, newly_missing, overdue_at_s = [], [], now_s + OVERDUE_DELAY_S
         for digest in digests:
             record = self._ensure_record(digest)
             if not record.is_verified:
@@ -295,12 +316,16 @@ class Inventory:
                     unscheduled.append(digest)
                 if record.is_live:
                     self._add_to_missing_counts(record, -1)
+                else:
+                    record.overdue_at_s, record.is_overdue = overdue_at_s, False
+                    newly_missing.append(digest)
             record.is_live = True
             record.is_pinned = is_pinned
             record.update_number = self._update_number
             if not record.is_verified:
                 self._add_to_missing_counts(record, 1)
         self._repairs[is_pinned].add_digests(due_at_s, unscheduled)
+        self._overdue_checks.add_digests(overdue_at_s, newly_missing)
 
     def _ensure_record(self, digest: bytes) -> _BlobRecord:
         shard = self._records.get_shard(digest)
@@ -321,9 +346,14 @@ class Inventory:
                 record.expires_at_ms = expires_at_ms
         self._garbage_checks.add_digests(expires_at_ms, digests)
 
+    def _set_overdue(self, record: _BlobRecord, is_overdue: bool) -> None:
+        self.overdue_count += is_overdue - record.is_overdue
+        record.is_overdue = is_overdue
+
     def _add_to_missing_counts(self, record: _BlobRecord, increment: int) -> None:
         """Call it with -1 before the record of a missing blob changes, and with 1 after."""
         self.missing_count += increment
+        self.overdue_count += increment * record.is_overdue
         self._pinned_missing_count += increment * record.is_pinned
         if record.check_number < self._check_number:
             self._unrepaired_count += increment

@@ -1,10 +1,8 @@
-"""The background work of a store: repair, scrubbing and compaction."""
+"""The background work of a store: scrubbing and compaction, and the disk access of repair."""
 
 import asyncio
 import logging
 import math
-import random
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -12,19 +10,15 @@ from prometheus_client import Counter
 
 from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
-from rollex.ledger.client.store_connection import StoreConnection
-from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
-from rollex.storage.blob_batch import BULK_FLAG, PUBLIC_FLAG, Blob
+from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader, ReadResult
 from rollex.storage.pack_writer import PACK_BYTES, PackWriter
 from rollex.transport.backoff import Backoff
 
-REPAIR_CHECK_INTERVAL_S = 0.1
-# Once the store is current, a missing blob is repaired after a delay in any case.
-CURRENT_REPAIR_CHECK_INTERVAL_S = 1.0
 COMPACTION_CHECK_INTERVAL_S = 0.25
 SCRUB_BYTES_PER_S = 8 * 2**20
 SCRUB_PAUSE_S = 60.0
@@ -44,7 +38,6 @@ RESCAN_INTERVAL_S = 1.0
 T = TypeVar("T")
 
 _logger = logging.getLogger(__name__)
-_REPAIRED_BLOBS = Counter("rollex_store_repaired_blobs", "Blobs fetched from another store.")
 _COMPACTED_BYTES = Counter("rollex_store_compacted_bytes", "Bytes copied by compaction.")
 
 
@@ -57,26 +50,11 @@ class Maintenance:
         directory: PackDirectory,
         reader: PackReader,
         writer: PackWriter,
-        peers: Sequence[StoreConnection],
     ) -> None:
         self._inventory = inventory
         self._directory = directory
         self._reader = reader
         self._writer = writer
-        self._peers = peers
-
-    async def run_repairs(self) -> None:
-        while True:
-            digests = self._inventory.take_repairs(time.monotonic())
-            if digests:
-                absent_digests = await self._repair_blobs(digests)
-                self._inventory.finish_repairs(digests, absent_digests, time.monotonic())
-            elif self._inventory.has_repairs(time.monotonic()):
-                await asyncio.sleep(0)
-            elif self._inventory.is_current:
-                await asyncio.sleep(CURRENT_REPAIR_CHECK_INTERVAL_S)
-            else:
-                await asyncio.sleep(REPAIR_CHECK_INTERVAL_S)
 
     async def complete_scans(self) -> None:
         """Repeat the scans that failed at the start, until they succeed or repair has ended."""
@@ -94,7 +72,7 @@ class Maintenance:
         while True:
             await asyncio.sleep(SCRUB_PAUSE_S)
             for pack in list(self._directory.packs):
-                async for result in self._read_local(self._directory.list_digests(pack)):
+                async for result in self.read_blobs(self._directory.list_digests(pack)):
                     byte_count = sum(len(blob.data) for blob in result.blobs)
                     await asyncio.sleep(byte_count / SCRUB_BYTES_PER_S)
 
@@ -122,48 +100,11 @@ class Maintenance:
         file_bytes = self._directory.count_file_bytes()
         return min(BLOB_SHARE_OF_DISK * limit_mb * 1e6, file_bytes + free_bytes)
 
-    async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:
-        """Verify local copies and fetch the rest. Return the digests that every store lacks."""
-        missing = set(digests)
-        unreadable_digests = []
-        async for result in self._read_local(digests):
-            unreadable_digests += result.unreadable_digests
-            # Garbage collection may have dropped a blob while it was being read.
-            verified = [
-                blob.digest for blob in result.blobs if blob.digest in self._directory.index
-            ]
-            self._inventory.record_copies(verified)
-            missing.difference_update(verified)
-        is_conclusive = True
-        # The random factor spreads repair over peers whose latency is alike.
-        for peer in sorted(self._peers, key=lambda p: p.estimate_latency() * random.random()):
-            try:
-                await self._fetch_from_peer(peer, [d for d in digests if d in missing], missing)
-            except (RefusedError, UnavailableError) as error:
-                _logger.debug("repair failed: %s", error)
-                is_conclusive = False
-        return missing.difference(unreadable_digests) if is_conclusive else set()
-
-    async def _fetch_from_peer(
-        self, peer: StoreConnection, digests: list[bytes], missing: set[bytes]
-    ) -> None:
-        other_peers = [other for other in self._peers if other is not peer]
-        async for blobs in peer.iterate_blobs(digests):
-            for other in list(other_peers):
-                try:
-                    await _copy_public_flags(other, blobs)
-                except (RefusedError, UnavailableError) as error:
-                    _logger.debug("cannot compare flags: %s", error)
-                    other_peers.remove(other)
-            await self._write_copies(blobs)
-            missing.difference_update(blob.digest for blob in blobs)
-            _REPAIRED_BLOBS.inc(len(blobs))
-
     async def _compact_pack(self, pack: Pack) -> bool:
         """Copy the blobs of `pack` to the open pack. Return False if the disk refuses."""
         try:
-            async for result in self._read_local(self._directory.list_digests(pack)):
-                await self._write_copies(result.blobs)
+            async for result in self.read_blobs(self._directory.list_digests(pack)):
+                await self.write_copies(result.blobs)
                 _COMPACTED_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
                 if result.unreadable_digests:
                     return False
@@ -171,13 +112,19 @@ class Maintenance:
             return False
         return True
 
-    async def _read_local(self, digests: list[bytes]) -> AsyncIterator[ReadResult]:
+    async def read_blobs(self, digests: list[bytes]) -> AsyncIterator[ReadResult]:
         while digests:
             result = await self._reader.read_blobs(digests)
             digests = digests[result.answered_count :]
             yield result
 
-    async def _write_copies(self, blobs: list[Blob]) -> None:
+    def record_verified_blobs(self, blobs: list[Blob]) -> list[bytes]:
+        """Return the digests of `blobs`, less those that were collected during their read."""
+        digests = [blob.digest for blob in blobs if blob.digest in self._directory.index]
+        self._inventory.record_copies(digests)
+        return digests
+
+    async def write_copies(self, blobs: list[Blob]) -> None:
         if not blobs:
             return
         written: asyncio.Future[RefusedError | None] = asyncio.get_running_loop().create_future()
@@ -190,19 +137,6 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
-
-
-async def _copy_public_flags(peer: StoreConnection, blobs: list[Blob]) -> None:
-    """Mark as public those of `blobs` that `peer` holds as public.
-
-    A chunk of a checkpoint may later be uploaded as one of the weights, which only two stores need
-    to receive. Of any two peers, one then has the flag.
-    """
-    private = {b.digest: b for b in blobs if b.flags & (BULK_FLAG | PUBLIC_FLAG) == BULK_FLAG}
-    async for public_blobs in peer.iterate_blobs([*private], PUBLIC_FLAG):
-        for blob in public_blobs:
-            if blob.digest in private:
-                private[blob.digest].flags |= PUBLIC_FLAG
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:

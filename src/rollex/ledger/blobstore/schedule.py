@@ -28,6 +28,13 @@ class DigestSchedule:
     def is_due(self, now: float) -> bool:
         return bool(self._heap) and self._heap[0][0] < now
 
-    def pop_batch(self, now: float) -> tuple[bytes, ...]:
+    def pop_batch(self, now: float, max_count: int = DIGESTS_PER_BATCH) -> tuple[bytes, ...]:
         """Return a batch that was due before `now`, or an empty one."""
-        return heapq.heappop(self._heap)[2] if self.is_due(now) else ()
+        if not self.is_due(now):
+            return ()
+        due_at, order, batch = self._heap[0]
+        if len(batch) > max_count:
+            self._heap[0] = (due_at, order, batch[max_count:])
+        else:
+            heapq.heappop(self._heap)
+        return batch[:max_count]

@@ -18,8 +18,10 @@ from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
 from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.ledger.blobstore.maintenance import Maintenance, retry_disk_call
+from rollex.ledger.blobstore.repair import Repairer
+from rollex.ledger.blobstore.repair_pacer import RepairPacer
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.ledger.client.store_connection import MAX_DIGESTS_PER_GET, StoreConnection, StoreMethod
+from rollex.ledger.client.store_connection import MAX_DIGESTS_PER_GET, StoreMethod
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
@@ -42,7 +44,6 @@ FEED_INTERVAL_S = 0.05
 FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
-CONCURRENT_REPAIR_COUNT = 3
 MARKER_INTERVAL_S = 1.0
 SAMPLE_COMMIT_INTERVAL_S = 0.005
 
@@ -61,6 +62,7 @@ _CURRENT = Gauge("rollex_store_current", "1 once the repair after a start is don
 _DISK_FAULT = Gauge("rollex_store_disk_fault", "1 while the store's writes hang or fail.")
 _BLOBS = Gauge("rollex_store_blobs", "Blobs in the index.")
 _MISSING_BLOBS = Gauge("rollex_store_missing_blobs", "Live blobs without a verified local copy.")
+_OVERDUE_BLOBS = Gauge("rollex_store_overdue_blobs", "Those that have been missing for too long.")
 _UNLISTED_PACKS = Gauge("rollex_store_unlisted_packs", "Packs whose records a read error hides.")
 _BLOB_BYTES = Gauge("rollex_store_blob_bytes", "Size of the blobs in the index.")
 _DISK_BYTES = Gauge("rollex_store_disk_bytes", "Size of the pack files, spares included.")
@@ -99,6 +101,7 @@ class _Store:
         self._reader = PackReader(
             directory, self._record_corruption, self._inventory.needs_earlier_copy
         )
+        self._pacer = RepairPacer()
         self._corruption_log = RateLimitedLog(_logger)
         # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
         self._sample_writer = PackWriter(
@@ -115,14 +118,11 @@ class _Store:
 
     async def run(self, disk: Disk) -> None:
         options = self._options
-        peers = [
-            StoreConnection(address, options.security)
-            for node_index, address in enumerate(options.store_addresses)
-            if node_index != options.node_index
-        ]
         maintenance = Maintenance(
-            self._inventory, self._directory, self._reader, self._maintenance_writer, peers
+            self._inventory, self._directory, self._reader, self._maintenance_writer
         )
+        peers = [each for i, each in enumerate(options.store_addresses) if i != options.node_index]
+        repairer = Repairer(self._inventory, maintenance, self._pacer, peers, options.security)
         server = RpcServer(
             options.security,
             {StoreMethod.PUT: self._handle_put, StoreMethod.GET: self._handle_get},
@@ -135,8 +135,7 @@ class _Store:
             async with asyncio.TaskGroup() as tasks:
                 for writer in (self._sample_writer, self._bulk_writer, self._maintenance_writer):
                     tasks.create_task(writer.run_commits())
-                for _ in range(CONCURRENT_REPAIR_COUNT):
-                    tasks.create_task(maintenance.run_repairs())
+                tasks.create_task(repairer.run_repairs())
                 tasks.create_task(maintenance.complete_scans())
                 tasks.create_task(maintenance.run_scrubs())
                 tasks.create_task(maintenance.run_compactions())
@@ -152,10 +151,9 @@ class _Store:
             raise group.exceptions[0] from None
         finally:
             server.close()
-            for peer in peers:
-                peer.close()
 
     def _handle_put(self, request: Request) -> None:
+        self._pacer.record_put(len(request.body))
         blobs = decode_batch(request.body)
         is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
         if not self._inventory.is_registered:
@@ -300,6 +298,7 @@ class _Store:
         _CURRENT.set_function(lambda: self._inventory.is_current)
         _DISK_FAULT.set_function(lambda: self._find_disk_fault() is not None)
         _MISSING_BLOBS.set_function(lambda: self._inventory.missing_count)
+        _OVERDUE_BLOBS.set_function(lambda: self._inventory.overdue_count)
         _BLOBS.set_function(lambda: len(directory.index))
         _UNLISTED_PACKS.set_function(lambda: len(directory.scan_errors))
         _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))

@@ -46,7 +46,8 @@ OVERLOADED = b"\3"
 # The cell cannot answer until it has heard from the root. A command may have taken effect.
 NEEDS_ROOT = b"\4"
 
-# A `waiting_reason`, given only if no other applies.
+# Each is a `waiting_reason` that is given only if no other applies.
+STORE_BEHIND_REASON = "its blob store lacks blobs that another store has; check its link and disk"
 STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
 # A `waiting_reason` that only the operator can end.
 LOST_DISKS_REASON = (
@@ -99,8 +100,16 @@ class NodeStatus(Struct, frozen=True):
     peer_round_trip_s: float | None = None
     # It changes with each restore and each `--trust-disk`, after which data may be missing.
     recovery_epoch: int = 0
+    # The live blobs of which its store has had no verified copy for several seconds.
+    overdue_blob_count: int = 0
+
+    def describe_waiting_reason(self) -> str | None:
+        """Return `waiting_reason` with the figures that change too often to be logged."""
+        if self.waiting_reason is None or self.is_store_silent or not self.overdue_blob_count:
+            return self.waiting_reason
+        return f"{self.waiting_reason} ({self.overdue_blob_count} blobs without a verified copy)"
 
     @property
     def has_current_data(self) -> bool:
-        """Whether the node is in service, or only lacks the space for further blobs."""
-        return self.waiting_reason in (None, STORE_FULL_REASON)
+        """Whether the node is in service, or its store only failed to take further blobs."""
+        return self.waiting_reason in (None, STORE_FULL_REASON, STORE_BEHIND_REASON)

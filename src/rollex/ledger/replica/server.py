@@ -434,6 +434,7 @@ class _Replica:
             log_bytes=log.count_bytes(log.snapshot.index, log.last_index),
             snapshot_bytes=self._snapshots.snapshot_bytes,
             is_store_silent=self._core.is_store_silent,
+            overdue_blob_count=self._core.overdue_blob_count,
             is_store_registered=self._core.is_store_registered,
             process_id=os.getpid(),
             uptime_s=time.monotonic() - self._started_at,

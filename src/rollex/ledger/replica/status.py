@@ -4,7 +4,11 @@ from collections.abc import Collection
 
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
-from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON, STORE_FULL_REASON
+from rollex.ledger.client.replica_protocol import (
+    LOST_DISKS_REASON,
+    STORE_BEHIND_REASON,
+    STORE_FULL_REASON,
+)
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.errors import RefusedError
 
@@ -61,7 +65,9 @@ def _describe_store(core: ReplicaCore) -> str | None:
         return _STORE_REASON
     if core.unrepaired_blob_count:
         return _KEPT_BLOBS_REASON
-    return STORE_FULL_REASON if core.is_store_full else None
+    if core.is_store_full:
+        return STORE_FULL_REASON
+    return STORE_BEHIND_REASON if core.overdue_blob_count else None
 
 
 def _describe_recovery(recovery: Recovery, connected_peer_indexes: Collection[int]) -> str:
