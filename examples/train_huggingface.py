@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import os
+from functools import partial
 from pathlib import Path
 
 import safetensors.torch
@@ -140,12 +141,17 @@ class Trainer(Evaluator):
             for key, tensor in {"value": parameter, **self.optimizer.state[parameter]}.items()
         }
         # The order of a loaded state differs between processes, and all ranks must gather alike.
-        checkpoint = self.save_checkpoint(dict(sorted(tensors.items())))
+        copies = {name: self.copy_tensor(tensor) for name, tensor in sorted(tensors.items())}
+        # The client calls this function after publishing, while the next step runs.
+        checkpoint = partial(self.save_checkpoint, copies)
         return TrainerState(self.policy.export_weights(self.model), checkpoint, metrics)
+
+    def copy_tensor(self, tensor):
+        return tensor.clone()
 
     def save_checkpoint(self, tensors):
         with create_checkpoint_path(self.directory, ".safetensors") as path:
-            path.write_bytes(safetensors.torch.save(tensors))
+            safetensors.torch.save_file(tensors, path)
             return finish_checkpoint(path)
 
     def read_checkpoint(self, checkpoint):
@@ -183,6 +189,8 @@ async def train_model(arguments):
             state = await asyncio.to_thread(trainer.add_accuracy, state, client.step + 1, arguments)
             print("version", await client.publish_version(state), state.metrics, flush=True)
             await delete_released_checkpoints(client)
+        await client.wait_for_checkpoint()
+        await delete_released_checkpoints(client)
 
 
 async def delete_released_checkpoints(client):

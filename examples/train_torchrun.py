@@ -69,12 +69,8 @@ class ShardedTrainer(Trainer):
         self.apply_gradients(1 / token_count)
         return self.export_state({"reward": reward_sum / sample_count})
 
-    def save_checkpoint(self, tensors):
-        tensors = {
-            name: tensor.full_tensor() if isinstance(tensor, DTensor) else tensor
-            for name, tensor in tensors.items()
-        }
-        return super().save_checkpoint(tensors) if distributed.get_rank() == 0 else None
+    def copy_tensor(self, tensor):
+        return tensor.full_tensor() if isinstance(tensor, DTensor) else tensor.clone()
 
     def read_checkpoint(self, checkpoint):
         def shard_tensor(name, tensor):
@@ -116,6 +112,9 @@ async def train_model(arguments):
             print(f"rank {rank.index}: version {version} from {len(samples)} samples", flush=True)
             if rank.index == 0:
                 await delete_released_checkpoints(client)
+        if rank.index == 0:
+            await client.wait_for_checkpoint()
+            await delete_released_checkpoints(client)
 
 
 if __name__ == "__main__":

@@ -37,6 +37,9 @@ class FixedBatchClient:
     async def list_released_checkpoints(self):
         return self._released_uris
 
+    async def wait_for_checkpoint(self):
+        pass
+
     async def stream_batches(self, _screen):
         random = np.random.default_rng([self.step, distributed.get_rank()])
         yield SimpleNamespace(
@@ -44,7 +47,7 @@ class FixedBatchClient:
         )
 
     async def publish_version(self, state):
-        checkpoints = [state.checkpoint]
+        checkpoints = [state.checkpoint() if distributed.get_rank() == 0 else None]
         distributed.broadcast_object_list(checkpoints)
         self._released_uris = {self._checkpoint.uri} if self._checkpoint else set()
         self.step, self._checkpoint = self.step + 1, checkpoints[0]

@@ -1,6 +1,6 @@
 """A TRL trainer on a tiny model. As a program, it records each step's samples and can be killed.
 
-Usage: trl_trainer.py CONFIG OUTPUT_DIRECTORY MAX_STEPS [KILL_POINT]
+Usage: trl_trainer.py CONFIG OUTPUT_DIRECTORY MAX_STEPS [KILL_POINT [CHECKPOINT_EVERY_STEPS]]
 """
 
 import json
@@ -49,6 +49,11 @@ class RecordingTrainer(RollexGRPOTrainer):
             print(json.dumps([self.client.step, ids]), file=file)
         return samples
 
+    def _save_rng_state(self, output_directory):
+        super()._save_rng_state(output_directory)
+        [callback] = (c for c in self.callback_handler.callbacks if type(c) is KillingCallback)
+        callback.kill_at("checkpoint_written", self.state.global_step == 2)
+
 
 class KillingCallback(TrainerCallback):
     """Kills the process before version 2 is published, or just after version 3 is."""
@@ -57,7 +62,6 @@ class KillingCallback(TrainerCallback):
         self.kill_point = kill_point
 
     def evaluate_version(self, version, _weights):
-        self.kill_at("checkpoint_written", version == 2)
         return {"accuracy": version / 10}
 
     def on_save(self, args, state, control, **_):
@@ -68,7 +72,7 @@ class KillingCallback(TrainerCallback):
             os.kill(os.getpid(), signal.SIGKILL)
 
 
-def main(config_path, output_directory, max_steps, kill_point=None):
+def main(config_path, output_directory, max_steps, kill_point=None, checkpoint_every_steps=1):
     callback = KillingCallback(kill_point)
     with connect_learner_sync(config_path) as client:
         create_trainer(
@@ -76,7 +80,11 @@ def main(config_path, output_directory, max_steps, kill_point=None):
             output_directory,
             lora_rank=4,
             trainer_class=RecordingTrainer,
-            extras={"callbacks": [callback], "evaluate_version": callback.evaluate_version},
+            extras={
+                "callbacks": [callback],
+                "evaluate_version": callback.evaluate_version,
+                "checkpoint_every_steps": int(checkpoint_every_steps),
+            },
             max_steps=int(max_steps),
             beta=0.02,
         ).train()

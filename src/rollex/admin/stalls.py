@@ -13,15 +13,29 @@ _LISTED_ERROR_COUNT = 3
 
 def explain_stall(status: Status) -> str | None:
     """Return why the open step is overdue, or None if it is not. It may quote untrusted text."""
+    error = status.learner_error
+    has_failed = error is not None and error.version == (
+        -1 if status.version is None else status.version
+    )
+    # The dashboard can be public, so the error's text is left to the commands.
+    failure = "; the learner has failed, and `rollex status` shows its error" if has_failed else ""
     if status.version is None:
-        return "no learner has created the run"
+        return f"no learner has created the run{failure}"
     step = status.step
     if step.elapsed_ms < max(_OVERDUE_FACTOR * step.usual_duration_ms, _MIN_OVERDUE_MS):
         return None
-    text = f"no new version for {step.elapsed_ms // 1000} s: {_find_cause(status)}"
+    text = f"no new version for {step.elapsed_ms // 1000} s: {_find_cause(status)}{failure}"
     if errors := format_worker_errors(status.worker_errors):
         text += f"; workers report {errors}"
     return text
+
+
+def format_learner_error(status: Status) -> str | None:
+    if (error := status.learner_error) is None:
+        return None
+    step = "before version 0" if error.version < 0 else f"at version {error.version}"
+    age_s = (status.time_ms - error.time_ms) // 1000
+    return f"{error.detail!r} on rank {error.rank} {step}, {age_s:,} s ago"
 
 
 def format_worker_errors(errors: list[WorkerError]) -> str:

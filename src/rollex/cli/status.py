@@ -52,6 +52,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
             {
                 "quorum": status.has_quorum,
                 "training": _describe_training(status),
+                "learner error": _describe_learner_error(status),
                 "weight shortfall": f"{status.weight_shortfall_mbit_s:,.0f} Mbit/s",
                 **_describe_voting(status),
                 **_describe_run(status.run),
@@ -89,6 +90,8 @@ def check_health(
     if role in (None, CheckedRole.LEARNER):
         status = call_cluster(config, get_cluster_status)
         fields["training"], problems["training"] = _describe_training(status), status.stall_cause
+        if status.stall_cause and (error := _describe_learner_error(status)):
+            fields["learner error"] = error
         if role is None:
             problems["signal"] = status.no_signal_cause
             if problem := status.redundancy_problem:
@@ -135,6 +138,13 @@ def _describe_training(status: "ClusterStatus") -> str:
     if cause := status.no_signal_cause:
         return f"degraded: {cause}"
     return "ok"
+
+
+def _describe_learner_error(status: "ClusterStatus") -> str | None:
+    from rollex.admin.stalls import format_learner_error
+
+    root = status.cells[0].run
+    return format_learner_error(root) if root else None
 
 
 def _describe_voting(status: "ClusterStatus") -> dict[str, str | None]:

@@ -309,6 +309,9 @@ def run_learner_process(config: Config) -> None:
         )
         try:
             await run_learner(client, config.learner)
+        except Exception as error:
+            await client.report_error(error)
+            raise
         finally:
             await client.close()
 

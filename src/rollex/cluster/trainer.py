@@ -29,7 +29,7 @@ async def connect_learner(
     """Yield a client with the `[run]` settings of a rollex.toml, or of the one in a directory.
 
     `overrides` maps dotted keys, such as "run.max_lag", to values. Between full snapshots, versions
-    are published as deltas.
+    are published as deltas. The block's end waits for a pending checkpoint, unless it raises.
     """
     config = load_config(config_path, overrides)
     if config.unconfirmed_run_digest is not None:
@@ -38,7 +38,12 @@ async def connect_learner(
     async with open_learner(
         config.run, open_clients(config, Role.LEARNER), PublisherOptions(snapshot_every_versions)
     ) as client:
-        yield client
+        try:
+            yield client
+            await client.wait_for_checkpoint()
+        except Exception as error:
+            await client.report_error(error)
+            raise
 
 
 def connect_learner_sync(

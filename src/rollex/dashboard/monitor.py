@@ -202,7 +202,9 @@ class Monitor:
         for index, cell_status in runs.items():
             await self._read_cell(index, cell_status)
         readings, sections = self._readings.values(), self._sections
-        status = sections["run"] = merge_statuses([reading.status for reading in readings])
+        status = merge_statuses([reading.status for reading in readings])
+        # The overview can be public, and an exception's text can contain a secret.
+        sections["run"] = msgspec.structs.replace(status, learner_error=None)
         if status.version is None:
             sections["samples"] = []
             return

@@ -3,7 +3,7 @@
 from itertools import islice
 
 from rollex.exchange import disk_limit, eviction, uploads
-from rollex.exchange.cell import accounts, ticks
+from rollex.exchange.cell import accounts, reports, ticks
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import claims
 from rollex.exchange.cell.batches.seals import prepare_batch
@@ -58,9 +58,11 @@ from rollex.protocol.queries import (
     GetCellUpdate,
     GetCredit,
     GetRun,
+    GetStatus,
     ListCurrentCells,
     ListUnreachableCells,
     RunView,
+    Status,
 )
 from rollex.protocol.records import Account
 
@@ -280,6 +282,12 @@ def set_account_ban(state: State, command: SetAccountBan) -> Account:
     if is_new and any(each.account == command.account for each in state.root.invites.values()):
         accounts.ensure_account(state.cell, command.account)
     return accounts.set_account_ban(state.cell, command)
+
+
+def get_status(state: State, query: GetStatus) -> Status:
+    status = reports.get_status(state.cell, query)
+    status.learner_error = state.root.learner_error
+    return status
 
 
 def get_credit(state: State, query: GetCredit) -> Credit:

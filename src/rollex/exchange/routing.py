@@ -119,7 +119,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.FenceCommands: lambda _state, _command: None,
     commands.ReleaseSamples: seals.release_samples,
     commands.PrepareBatch: lambda state, command: seals.prepare_batch(state, command.request),
-    queries.GetStatus: reports.get_status,
     queries.ListSteps: reports.list_steps,
     queries.GetHistory: lambda state, _query: state.batches.history,
     queries.ReadSamples: archive.read_samples,
@@ -167,6 +166,10 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.FollowRoot: lambda state, command: runs.follow_series(state, command.update),
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
+    commands.ReportLearnerError: lambda state, command: learner.record_error(
+        state.root, command, state.cell.time_ms
+    ),
+    queries.GetStatus: hosting.get_status,
     commands.ReserveSpace: disk_limit.reserve_space,
     commands.ChangeTask: task_changes.change_task,
     commands.AddProblemSet: task_changes.add_problem_set,

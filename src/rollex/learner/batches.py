@@ -1,7 +1,7 @@
 """What a trainer receives from `LearnerClient`, and what it hands back."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -141,20 +141,30 @@ class ExternalCheckpoint(Struct, frozen=True):
     digest: bytes
 
 
+CheckpointContent = bytes | ExternalCheckpoint
+
+
+def check_checkpoint_type(name: str, value: object) -> None:
+    if not isinstance(value, Buffer | ExternalCheckpoint):
+        raise TypeError(f"{name} is {type(value)}; expected bytes or an ExternalCheckpoint")
+
+
 class TrainerState(Struct, frozen=True):
-    """A version to publish: safetensors weights, and optionally all that a restart needs."""
+    """A version to publish: safetensors weights, and optionally all that a restart needs.
+
+    A function as `checkpoint` is called in a thread once the version is published, so it must
+    write a copy of the trainer's state.
+    """
 
     weights: bytes | Path
-    checkpoint: bytes | ExternalCheckpoint | None = None
+    checkpoint: CheckpointContent | Callable[[], CheckpointContent] | None = None
     metrics: dict[str, float] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         if not isinstance(self.weights, Buffer | Path):
             raise TypeError(f"weights is {type(self.weights)}; expected bytes or a pathlib.Path")
-        if not isinstance(self.checkpoint, Buffer | ExternalCheckpoint | None):
-            raise TypeError(
-                f"checkpoint is {type(self.checkpoint)}; expected bytes or an ExternalCheckpoint"
-            )
+        if self.checkpoint is not None and not callable(self.checkpoint):
+            check_checkpoint_type("checkpoint", self.checkpoint)
 
 
 class Rank(Struct, frozen=True):

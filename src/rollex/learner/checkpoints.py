@@ -4,12 +4,14 @@ These functions do not use the client, so a trainer may call them in any thread 
 """
 
 import contextlib
+import fcntl
 import json
 import os
 import secrets
 import shutil
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from blake3 import blake3
 
@@ -18,6 +20,8 @@ from rollex.protocol.errors import ConfigError, CorruptDataError
 
 # Has the digest of each other file in a directory checkpoint. Its own digest is the checkpoint's.
 MANIFEST_NAME = "rollex-manifest.json"
+# Suffixes of the empty file beside a checkpoint that is being written, or deleted after a crash.
+_WRITING_SUFFIX, _ABANDONED_SUFFIX = ".rollex-writing", ".rollex-abandoned"
 _CHUNK_BYTES = 2**22
 
 
@@ -25,18 +29,28 @@ _CHUNK_BYTES = 2**22
 def create_checkpoint_path(parent_directory: Path | str, suffix: str = "") -> Iterator[Path]:
     """Yield a new absolute path, at which the caller creates a file or a directory.
 
-    An exception deletes it. So publish after the block: a call that raises may still commit.
+    An exception deletes it, and after a crash the next call does. So publish only after the block.
     No name is used twice, because a fenced trainer may still write and delete its checkpoints.
     """
     parent = Path(parent_directory).resolve()
     parent.mkdir(parents=True, exist_ok=True)
+    _delete_abandoned_paths(parent)
     path = parent / f"{secrets.token_hex(16)}{suffix}"
-    try:
-        yield path
-    except BaseException:
-        with contextlib.suppress(OSError):
-            _delete_path(path)
-        raise
+    marker_path = Path(f"{path}{_WRITING_SUFFIX}")
+    # It is locked before it has its name, so that no other process takes it for abandoned.
+    with path.open("xb") as marker:
+        _try_lock(marker)
+        path.rename(marker_path)
+        try:
+            yield path
+            # This fails if another process has taken the marker, and so may have deleted files.
+            marker_path.unlink()
+        except BaseException:
+            with contextlib.suppress(OSError):
+                _delete_path(path)
+                marker_path.unlink()
+            raise
+    _sync_path(parent)
 
 
 def finish_checkpoint(path: Path | str) -> ExternalCheckpoint:
@@ -92,11 +106,32 @@ def delete_checkpoints(uris: Iterable[str]) -> None:
                 shutil.rmtree(path)
 
 
+def _delete_abandoned_paths(parent: Path) -> None:
+    """Delete what a dead process was writing. No ledger or backup can name it."""
+    for marker_path in parent.glob(f"*{_WRITING_SUFFIX}"):
+        with contextlib.suppress(OSError), marker_path.open("r+b") as marker:
+            if _try_lock(marker):
+                marker_path.rename(marker_path.with_suffix(_ABANDONED_SUFFIX))
+    for marker_path in parent.glob(f"*{_ABANDONED_SUFFIX}"):
+        with contextlib.suppress(OSError):
+            _delete_path(marker_path.with_suffix(""))
+            marker_path.unlink()
+
+
+def _try_lock(file: BinaryIO) -> bool:
+    """Return False also on a file system without locks, where nothing counts as abandoned."""
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        return False
+    return True
+
+
 def _delete_path(path: Path) -> None:
     if path.is_dir():
         shutil.rmtree(path)
     else:
-        path.unlink()
+        path.unlink(missing_ok=True)
 
 
 def _check_file(path: Path, expected_digest: bytes) -> None:

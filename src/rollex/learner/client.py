@@ -41,6 +41,7 @@ from rollex.learner.batches import (
 )
 from rollex.learner.cells import MultiCellSupply
 from rollex.learner.claims import POLL_S, ClaimBuffer
+from rollex.learner.error_reports import report_error
 from rollex.learner.fencing import abort_when_fenced
 from rollex.learner.group_comparison import GroupComparison
 from rollex.learner.problems import check_problems, load_problems, reload_problems
@@ -57,7 +58,6 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import BatchId, StepPhase
-from rollex.protocol.cells import CELL_TIMEOUT_MS
 from rollex.protocol.commands import (
     ClaimScope,
     FinishStep,
@@ -68,7 +68,6 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.queries import (
     GetRun,
     GetStepPhase,
-    IsCheckpointDue,
     ListNeededCheckpoints,
     ListReleasedCheckpoints,
     RunView,
@@ -112,6 +111,7 @@ class LearnerClient(LoopOwner):
         # The base version of the step in progress.
         self.step = 0
         self.epoch = 0
+        self._rank = Rank(0, 1, 0)
         self._released_uris: set[str] = set()
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
@@ -135,6 +135,11 @@ class LearnerClient(LoopOwner):
         """Whether the step in progress was published before, and so takes no new samples."""
         return self.step < self._versions.latest_version
 
+    @property
+    def is_checkpoint_pending(self) -> bool:
+        """Whether a checkpoint function is running, or its result is being committed."""
+        return self._versions.deferred_checkpoint.is_pending
+
     @run_on_own_loop
     async def open_session(
         self,
@@ -154,6 +159,7 @@ class LearnerClient(LoopOwner):
             if not 0 <= (size_mb or 0) <= 1e12:
                 raise ConfigError(f"max_{name}_mb is {size_mb}; expected 0 to 1e12")
         await self.close()
+        self.epoch = 0
         checkpoint_bytes = None if max_checkpoint_mb is None else int(max_checkpoint_mb * 1e6)
         reservation = self._publisher.declare_sizes(checkpoint_bytes, int(max_delta_mb * 1e6))
         self._rank = rank or Rank(0, 1, secrets.randbits(63))
@@ -329,8 +335,9 @@ class LearnerClient(LoopOwner):
         """End the step with `state` as the next version, and return that version's number.
 
         Every rank calls this, and only rank 0's `state` is used. A checkpoint commits together
-        with its version. Without one, a restart replays the step, so the trainer must then be
-        deterministic. It is refused if the rank has not received one of the step's sealed batches.
+        with its version, and a checkpoint function's result later. A restart replays the steps
+        since the last commit. It is refused if the rank has not received one of the step's sealed
+        batches, and raises the exception of an earlier checkpoint function.
         """
         buffer = self._get_buffer()
         await self._batches.check_delivery()
@@ -394,7 +401,7 @@ class LearnerClient(LoopOwner):
 
         Ask once the step's batches are sealed.
         """
-        return await self._ledger.query(IsCheckpointDue(), wait_s=CELL_TIMEOUT_MS / 1000)
+        return await self._versions.is_checkpoint_due()
 
     @run_on_own_loop
     async def list_released_checkpoints(self) -> set[str]:
@@ -403,6 +410,9 @@ class LearnerClient(LoopOwner):
         Call it after `publish_version`. An earlier session may already have deleted some.
         """
         uris = set(await self._ledger.query(ListReleasedCheckpoints()))
+        if self._versions.uncommitted_uris:
+            uris |= self._versions.uncommitted_uris - await self.list_needed_checkpoints()
+            self._versions.uncommitted_uris.clear()
         new_uris, self._released_uris = uris - self._released_uris, uris
         return new_uris
 
@@ -415,6 +425,16 @@ class LearnerClient(LoopOwner):
             for checkpoint in checkpoints
             if isinstance(checkpoint.location, str)
         }
+
+    @run_on_own_loop
+    async def wait_for_checkpoint(self) -> None:
+        """Return once a checkpoint function's result is committed, or raise its exception."""
+        await self._versions.deferred_checkpoint.wait_for_commit()
+
+    @run_on_own_loop
+    async def report_error(self, error: Exception) -> None:
+        """Show `error` in `rollex status`. `connect_learner` reports one that ends its block."""
+        await report_error(self._ledger, self.epoch, self._rank.index, error)
 
     @run_on_own_loop
     async def wait_for_uploads(self) -> None:
@@ -494,16 +514,18 @@ class LearnerClient(LoopOwner):
 
     async def _publish_state(self, state: TrainerState) -> None:
         weights = await load_weights(self.step + 1, state.weights)
-        if self.is_replaying:
-            # A checkpoint may name files that the other ranks write before their calls.
-            await self._wait_for_phase(StepPhase.FINISHED, self.step)
-            await self._versions.replay_version(self.epoch, weights, state)
+        base = None if self.is_replaying else await self._versions.fetch_base_weights(self.step)
+        seal_count = self._batches.seal_count
+        # A checkpoint may name files that the other ranks write before their calls.
+        await self._wait_for_phase(StepPhase.FINISHED, self.step)
+        has_disk_limit = self.settings.retention.disk_limit_mb is not None
+        state = await self._versions.order_checkpoint(state, has_disk_limit)
+        if base is None:
+            allow_inexact = self.settings.allow_inexact_replay
+            await self._versions.replay_version(self.epoch, weights, state, allow_inexact)
             if self._rank.count > 1:
                 await self._finish_step()
             return
-        base = await self._versions.fetch_base_weights(self.step)
-        seal_count = self._batches.seal_count
-        await self._wait_for_phase(StepPhase.FINISHED, self.step)
         wait_ms = int(1000 * self._get_buffer().waited_s)
         await self._versions.publish_version(self.epoch, seal_count, wait_ms, base, weights, state)
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from rollex.environments.references import SpooledProblems
 from rollex.execution.episodes import list_tools
 from rollex.learner.bases import BasePublisher
-from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, TrainerState
 from rollex.learner.problems import describe_problem_sets, store_problems
 from rollex.learner.scoring_cases import create_scoring_cases
 from rollex.ledger.client.blobs import BlobClient
@@ -101,7 +101,7 @@ class Publisher:
         sets = await asyncio.to_thread(describe_problem_sets, settings.environment, problems)
         set_sizes = [problem_set.problem_count for problem_set in sets]
         cases = await create_scoring_cases(settings.environment, problems, set_sizes)
-        sizes = self._reservation.merge_sizes(_measure_files(weights, initial.checkpoint))
+        sizes = self._reservation.merge_sizes(_measure_files(weights, _get_content(initial)))
         if settings.retention.disk_limit_mb:
             problem_bytes = await asyncio.to_thread(problems.count_stored_bytes)
             await self._ledger.submit(ReserveSpace(sizes, 0, settings, problem_bytes))
@@ -151,7 +151,7 @@ class Publisher:
         state: TrainerState,
     ) -> None:
         await asyncio.to_thread(self._check_weights, weights)
-        await self._reserve_space(epoch, _measure_files(weights, state.checkpoint))
+        await self._reserve_space(epoch, _measure_files(weights, _get_content(state)))
 
         async def build_command(uploader: Uploader) -> PublishVersion:
             delta = self._store_delta(uploader, epoch, base, weights)
@@ -215,7 +215,7 @@ class Publisher:
     ) -> Publication:
         artifact, (checkpoint, uploads) = await asyncio.gather(
             upload,
-            self._store_checkpoint(uploader, weights.version, state.checkpoint),
+            self._store_checkpoint(uploader, weights.version, _get_content(state)),
         )
         metrics = {name: float(value) for name, value in state.metrics.items()}
         return Publication(
@@ -267,6 +267,11 @@ class Publisher:
         data = checkpoint.tobytes() if isinstance(checkpoint, memoryview) else checkpoint
         file, uploads = await store_file(uploader.put_private, data)
         return Checkpoint(version, file.index_digest, file), uploads
+
+
+def _get_content(state: TrainerState) -> CheckpointContent | None:
+    """Return the checkpoint that commits together with the version."""
+    return None if callable(state.checkpoint) else state.checkpoint
 
 
 def _measure_files(

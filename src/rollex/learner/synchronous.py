@@ -81,6 +81,10 @@ class SyncLearnerClient:
     def is_replaying(self) -> bool:
         return self._client.is_replaying
 
+    @property
+    def is_checkpoint_pending(self) -> bool:
+        return self._client.is_checkpoint_pending
+
     open_session = _wrap_call(LearnerClient.open_session)
     confirm_weights = _wrap_call(LearnerClient.confirm_weights)
     stream_batches = _wrap_generator(LearnerClient.stream_batches)
@@ -95,6 +99,8 @@ class SyncLearnerClient:
     is_checkpoint_due = _wrap_call(LearnerClient.is_checkpoint_due)
     list_released_checkpoints = _wrap_call(LearnerClient.list_released_checkpoints)
     list_needed_checkpoints = _wrap_call(LearnerClient.list_needed_checkpoints)
+    wait_for_checkpoint = _wrap_call(LearnerClient.wait_for_checkpoint)
+    report_error = _wrap_call(LearnerClient.report_error)
     wait_for_uploads = _wrap_call(LearnerClient.wait_for_uploads)
     close = _wrap_call(LearnerClient.close)
 
@@ -111,8 +117,12 @@ def open_sync_client(
         client = _wait_for_result(loop, lambda: stack.enter_async_context(connection))
         try:
             yield SyncLearnerClient(client, loop)
-        finally:
-            _wait_for_result(loop, stack.aclose)
+        except BaseException as error:
+            # KeyboardInterrupt and SystemExit would stop the loop, so it gets a cancellation.
+            cause = error if isinstance(error, Exception) else asyncio.CancelledError()
+            _wait_for_result(loop, lambda: stack.__aexit__(type(cause), cause, None))
+            raise
+        _wait_for_result(loop, stack.aclose)
     finally:
         loop.call_soon_threadsafe(loop.stop)
         thread.join()

@@ -1,22 +1,30 @@
 """`VersionChain`: the versions that a learner restores, recomputes and extends."""
 
 import asyncio
+import logging
 from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
 
 from rollex.environments.references import SpooledProblems
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.learner.deferred_checkpoints import DeferredCheckpoint, call_checkpoint_function
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.cells import CELL_TIMEOUT_MS
 from rollex.protocol.commands import Resumption
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
-from rollex.protocol.queries import ListRestartPoints
+from rollex.protocol.queries import IsCheckpointDue, ListRestartPoints
 from rollex.protocol.records import Checkpoint, RestartPoint
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_weights
+
+logger = logging.getLogger(__name__)
 
 
 class VersionChain:
@@ -28,6 +36,9 @@ class VersionChain:
         self._weights_hashes: dict[int, bytes] = {}
         # The base of the next delta, unless a new session has gone back to another version.
         self._held_weights: Weights | None = None
+        self.deferred_checkpoint = DeferredCheckpoint()
+        # Of the external checkpoints that came with an inexactly recomputed version.
+        self.uncommitted_uris: set[str] = set()
 
     @property
     def latest_version(self) -> int:
@@ -47,7 +58,7 @@ class VersionChain:
                 checkpoint = await self.fetch_checkpoint(start.checkpoint)
                 initial = TrainerState(bytes(weights.buffer), checkpoint)
             else:
-                initial = await asyncio.to_thread(create_initial_state)
+                initial = await _write_checkpoint(await asyncio.to_thread(create_initial_state))
             try:
                 self._held_weights = await self._publisher.create_run(
                     settings, problems, initial, start
@@ -82,20 +93,44 @@ class VersionChain:
         return await fetch_weights(self._source, (await fetch_run(self._ledger)).manifest, version)
 
     def confirm_weights(self, weights: Weights) -> None:
-        expected = self._weights_hashes[weights.version]
-        if weights.weights_hash != expected:
-            raise RefusedError(
-                Reason.CONFLICT,
-                f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
-                f"published as {expected.hex()}; a trainer that is not deterministic must "
-                "checkpoint with every version",
-            )
+        if weights.weights_hash != self._weights_hashes[weights.version]:
+            raise RefusedError(Reason.CONFLICT, self._describe_mismatch(weights))
         self._held_weights = weights
 
-    async def replay_version(self, epoch: int, weights: Weights, state: TrainerState) -> None:
-        self.confirm_weights(weights)
+    async def is_checkpoint_due(self) -> bool:
+        return await self._ledger.query(IsCheckpointDue(), wait_s=CELL_TIMEOUT_MS / 1000)
+
+    async def order_checkpoint(self, state: TrainerState, has_disk_limit: bool) -> TrainerState:
+        """Wait for the checkpoints that must be committed no later than `state`'s version."""
+        self.deferred_checkpoint.raise_error()
         if state.checkpoint is not None:
-            await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
+            await self.deferred_checkpoint.wait_for_commit()
+        is_unfinished = callable(state.checkpoint) or self.deferred_checkpoint.is_pending
+        if is_unfinished and has_disk_limit and await self.is_checkpoint_due():
+            await self.deferred_checkpoint.wait_for_commit()
+            return await _write_checkpoint(state)
+        return state
+
+    async def replay_version(
+        self, epoch: int, weights: Weights, state: TrainerState, allow_inexact: bool
+    ) -> None:
+        """A checkpoint is committed only if it has its version's published weights."""
+        if weights.weights_hash == self._weights_hashes[weights.version]:
+            self._held_weights = weights
+            if callable(state.checkpoint):
+                self._defer_checkpoint(epoch, weights, state)
+            elif state.checkpoint is not None:
+                await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
+        elif allow_inexact:
+            logger.warning("%s; run.allow_inexact_replay is set", self._describe_mismatch(weights))
+            if isinstance(state.checkpoint, ExternalCheckpoint):
+                self.uncommitted_uris.add(state.checkpoint.uri)
+        else:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"{self._describe_mismatch(weights)}; if the trainer is not deterministic, set "
+                "run.allow_inexact_replay = true and restart it",
+            )
 
     async def publish_version(
         self,
@@ -108,6 +143,26 @@ class VersionChain:
     ) -> None:
         await self._publisher.publish_version(epoch, seal_count, wait_ms, base, weights, state)
         self._weights_hashes, self._held_weights = {weights.version: weights.weights_hash}, weights
+        self._defer_checkpoint(epoch, weights, state)
 
     async def close(self) -> None:
+        await self.deferred_checkpoint.close()
         await self._publisher.close()
+
+    def _defer_checkpoint(self, epoch: int, weights: Weights, state: TrainerState) -> None:
+        if callable(state.checkpoint):
+            commit = partial(self._publisher.add_checkpoint, epoch, weights)
+            self.deferred_checkpoint.start(state.checkpoint, commit)
+
+    def _describe_mismatch(self, weights: Weights) -> str:
+        return (
+            f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
+            f"published as {self._weights_hashes[weights.version].hex()}"
+        )
+
+
+async def _write_checkpoint(state: TrainerState) -> TrainerState:
+    """Replace a checkpoint function with its result."""
+    if callable(state.checkpoint):
+        return replace(state, checkpoint=await call_checkpoint_function(state.checkpoint))
+    return state

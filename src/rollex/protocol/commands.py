@@ -20,6 +20,7 @@ from rollex.protocol.limits import (
     MAX_ABSOLUTE_SCORE,
     MAX_BAN_DETAIL_LENGTH,
     MAX_KEPT_BACKUP_COUNT,
+    MAX_LEARNER_ERROR_LENGTH,
     MAX_RANK_COUNT,
     MAX_SAMPLES_PER_COMMAND,
     SAMPLES_PER_SHORT_COMMAND,
@@ -512,6 +513,16 @@ class AddCheckpoint(Command[None]):
     checkpoint: Checkpoint
     uploads: list[Upload]
     snapshot: StoredArtifact | None = None
+
+
+class ReportLearnerError(Command[None]):
+    """Records why a rank has stopped. `epoch` is 0 if it had no session."""
+
+    role = Role.LEARNER
+
+    epoch: int
+    rank: Natural
+    detail: Annotated[str, Meta(max_length=MAX_LEARNER_ERROR_LENGTH)]
 
 
 class ChangeTask(Command[CallResult]):

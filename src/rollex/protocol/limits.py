@@ -56,3 +56,4 @@ MAX_RANK_COUNT = 4096
 MAX_METRICS = 64
 # For an invite without `max_uses`. Each machine is a permanent record in the ledger's memory.
 DEFAULT_MAX_INVITE_USES = 200_000
+MAX_LEARNER_ERROR_LENGTH = 500

@@ -18,6 +18,7 @@ from rollex.protocol.records import (
     Ban,
     Checkpoint,
     Invite,
+    LearnerError,
     RestartPoint,
     Run,
     StepSummary,
@@ -203,6 +204,8 @@ class Status(Struct):
     audit_pool: PoolStatus = field(default_factory=PoolStatus)
     # Workers that have not reached the audit floor wait for the audit pool.
     are_newcomers_limited: bool = False
+    # Only in cell 0.
+    learner_error: LearnerError | None = None
 
 
 class GetStatus(Query[Status]):

@@ -273,6 +273,16 @@ class WorkerError(Struct):
     time_ms: int
 
 
+class LearnerError(Struct, frozen=True):
+    """The exception that stopped `rank` at `time_ms`, when `version` was the latest."""
+
+    detail: str
+    rank: int
+    epoch: int
+    version: int
+    time_ms: int
+
+
 class Totals(Struct):
     """Counters over the whole run."""
 

@@ -83,6 +83,10 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # sample skips the backward pass, and it favors length if many long samples are lost. Set it
     # with small groups when generation is the bottleneck: journal/advantage-baseline.md.
     baseline: BaselineKind = BaselineKind.GROUP
+    # A restarted learner goes on if it recomputes a published version differently. It is off
+    # because that comparison also catches a checkpoint that lacks part of the trainer's state. Set
+    # it for a trainer that is not bit-exact, as on GPUs: journal/deferred-checkpoints.md.
+    allow_inexact_replay: bool = False
 
     @property
     def context_lag_limit(self) -> int:

@@ -12,6 +12,8 @@ from rollex.protocol.settings import RunSettings
 from tests.support.int8_models import write_seeded_model
 from tests.unit.policies.test_huggingface import create_policy, torch
 
+safetensors_torch = pytest.importorskip("safetensors.torch")
+
 ROOT = Path(__file__).parents[3]
 
 
@@ -27,8 +29,6 @@ def model_directory(tmp_path):
 def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
     policy_name, model_directory, tmp_path, monkeypatch
 ):
-    from safetensors.torch import load_file
-
     if policy_name == "int8":
         model_directory = write_seeded_model(tmp_path / "int8-model")
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
@@ -39,7 +39,8 @@ def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
     assert result.returncode == 0, result.stderr
 
     expected, resumed = (
-        load_file(*(tmp_path / name).iterdir()) for name in ("uninterrupted", "resumed")
+        safetensors_torch.load_file(*(tmp_path / name).iterdir())
+        for name in ("uninterrupted", "resumed")
     )
     assert expected["model.norm.weight/step"] == 4
     assert expected["model.norm.weight/exp_avg_sq"].min() > 0
@@ -56,11 +57,11 @@ def trainers(model_directory, tmp_path):
 
 def test_fenced_trainer_cannot_overwrite_the_checkpoint_of_its_successor(trainers, monkeypatch):
     fenced, successor = trainers
-    write_bytes = Path.write_bytes
+    save_file = safetensors_torch.save_file
 
-    def write_and_interleave(path, data):
+    def write_and_interleave(tensors, path):
         """The fenced trainer writes its file just after the successor has, and then dies."""
-        write_bytes(path, data)
+        save_file(tensors, path)
         if is_fenced_trainer:
             raise SystemExit
         is_fenced_trainer.append(True)
@@ -68,25 +69,25 @@ def test_fenced_trainer_cannot_overwrite_the_checkpoint_of_its_successor(trainer
             fenced.save_checkpoint({"value": torch.zeros(1)})
 
     is_fenced_trainer = []
-    monkeypatch.setattr(Path, "write_bytes", write_and_interleave)
+    monkeypatch.setattr(safetensors_torch, "save_file", write_and_interleave)
     checkpoint = successor.save_checkpoint({"value": torch.ones(1)})
     assert is_fenced_trainer
     assert successor.read_checkpoint(checkpoint)["value"] == 1
 
 
 def test_fenced_trainer_cannot_delete_an_equal_checkpoint_of_its_successor(trainers):
-    fenced, successor = (trainer.export_state({}).checkpoint for trainer in trainers)
+    fenced, successor = (trainer.export_state({}).checkpoint() for trainer in trainers)
     assert fenced.digest == successor.digest
     Path(fenced.uri).unlink()
     assert trainers[1].read_checkpoint(successor)
 
 
 def test_full_disk_leaves_no_partial_checkpoint(trainers, monkeypatch):
-    def write_and_fail(path, data):
+    def write_and_fail(_tensors, path):
         path.touch()
         raise OSError("No space left on device")
 
-    monkeypatch.setattr(Path, "write_bytes", write_and_fail)
+    monkeypatch.setattr(safetensors_torch, "save_file", write_and_fail)
     with pytest.raises(OSError, match="No space"):
-        trainers[0].export_state({})
+        trainers[0].export_state({}).checkpoint()
     assert not list(trainers[0].directory.iterdir())

@@ -81,11 +81,23 @@ async def test_killed_trainer_resumes_with_the_same_samples(cluster, tmp_path):
     assert [step for step, _ in steps] == [0, 1, 1, 2, 3]
     assert steps.pop(1) == steps[1]
     await check_lineage(cluster, [each for _, ids in steps for each in ids], 4)
-    # The first kill has left a checkpoint that the ledger never named.
     paths = {path.name: path for path in directory.glob("*/checkpoint-*")}
-    assert paths.keys() == {"checkpoint-2", "checkpoint-4"}
+    assert paths.keys() == {"checkpoint-4"}
     optimizer = torch.load(paths["checkpoint-4"] / "optimizer.pt")
     assert {int(state["step"]) for state in optimizer["state"].values()} == {4}
+
+
+@pytest.mark.parametrize("cluster", ["int8"], indirect=True)
+async def test_killed_trainer_replays_the_steps_since_a_sparse_checkpoint(cluster, tmp_path):
+    directory = tmp_path / "output"
+    await run_trainer(cluster, directory, 5, "published", 2, exit_code=-signal.SIGKILL)
+    await run_trainer(cluster, directory, 5, "never", 2)
+
+    steps = read_steps(directory)
+    assert [step for step, _ in steps] == [0, 1, 2, 2, 3, 4]
+    assert steps.pop(2) == steps[2]
+    await check_lineage(cluster, [each for _, ids in steps for each in ids], 5)
+    assert [path.name for path in directory.glob("*/checkpoint-*")] == ["checkpoint-5"]
 
 
 @pytest.mark.parametrize("cluster", ["huggingface"], indirect=True)

@@ -1,6 +1,8 @@
 """Checkpoints that are files or directories."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -31,6 +33,34 @@ def test_exception_deletes_only_the_partial_checkpoint(directory):
     with pytest.raises(OSError, match="full"), create_checkpoint_path(directory.parent) as path:
         (path / "shards").mkdir(parents=True)
         raise OSError("the disk is full")
+    assert list(directory.parent.iterdir()) == [directory]
+
+
+def test_next_call_deletes_the_partial_checkpoint_of_a_killed_process_only(directory):
+    program = """
+import os, sys, rollex
+with rollex.create_checkpoint_path(sys.argv[1]) as path:
+    (path / "shards").mkdir(parents=True)
+    os._exit(0)
+"""
+    with create_checkpoint_path(directory.parent, ".bin") as open_path:
+        open_path.touch()
+        subprocess.run([sys.executable, "-c", program, directory.parent], check=True)
+        assert len(list(directory.parent.glob("*/shards"))) == 2
+        with create_checkpoint_path(directory.parent):
+            pass
+    assert set(directory.parent.iterdir()) == {directory, open_path}
+
+
+def test_writer_fails_if_a_machine_that_cannot_see_its_lock_has_deleted_its_files(
+    directory, monkeypatch
+):
+    monkeypatch.setattr("fcntl.flock", lambda *_: None)
+    with pytest.raises(FileNotFoundError), create_checkpoint_path(directory.parent) as path:
+        (path / "shards").mkdir(parents=True)
+        with create_checkpoint_path(directory.parent):
+            pass
+        (path / "optimizer").mkdir(parents=True)
     assert list(directory.parent.iterdir()) == [directory]
 
 
@@ -72,7 +102,7 @@ def test_empty_directory_and_symbolic_link_are_refused(directory, tmp_path):
 def test_interrupted_deletion_is_repeated_and_other_directories_stay(directory, monkeypatch):
     uris = [finish_checkpoint(directory).uri, str(directory.parent)]
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr(Path, "unlink", lambda _: 1 / 0)
+        patch.setattr(Path, "unlink", lambda *_, **__: 1 / 0)
         delete_checkpoints(uris)
     for _ in range(2):
         delete_checkpoints(uris)

@@ -285,7 +285,7 @@ def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
     assert first.metrics["reward"] < 0.7 < 0.9 < state.metrics["reward"]
 
     # The first attempt reuses the screen's forward passes. A replay has no screen.
-    restarted.load_checkpoint(state.checkpoint)
+    restarted.load_checkpoint(state.checkpoint())
     samples = generate_samples(state)
     client = SimpleNamespace(settings=settings, step=1)
     forged = replace(samples[0], record=replace(samples[0].record, sample_id=99, seed=99))
@@ -294,7 +294,7 @@ def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
     for sample in samples:
         sample.record.context_token_count = sample.record.token_count // 2
     replayed, original = train_step(restarted, samples), train_step(trainer, samples)
-    assert replayed.checkpoint.digest == original.checkpoint.digest
+    assert replayed.checkpoint().digest == original.checkpoint().digest
     assert replace(replayed, checkpoint=None) == replace(original, checkpoint=None)
 
 

@@ -186,7 +186,10 @@ class Train(Record, tag=11):
 
 
 class Publish(Record, tag=12):
-    """The call that publishes `version` and, if `has_checkpoint`, commits its checkpoint."""
+    """The call that publishes `version` and, if `has_checkpoint`, commits its checkpoint.
+
+    A deferred checkpoint is a second call for its version.
+    """
 
     incarnation: int
     version: int

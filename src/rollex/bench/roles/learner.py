@@ -5,6 +5,7 @@ import contextlib
 import secrets
 import time
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,7 @@ from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import run_role
 from rollex.learner.batches import Batch, TrainerState
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.commands import Command, PublishVersion
+from rollex.protocol.commands import AddCheckpoint, Command, PublishVersion
 from rollex.protocol.roles import Role
 
 # Bounds the delay with which the learner notices the start and the end of the run.
@@ -192,10 +193,11 @@ class BenchLearner:
         has_checkpoint = (
             step_count % (cadence if step_count > 0 else _HISTORY_CHECKPOINT_STEPS) == 0
         )
+        state = TrainerState(weights, weights if has_checkpoint else None)
+        if has_checkpoint and step_count > 0 and self._options.checkpoint_duration_s:
+            state = TrainerState(weights, partial(self._write_checkpoint, weights))
         invoked_at = time.monotonic()
-        publication = asyncio.create_task(
-            client.publish_version(TrainerState(weights, weights if has_checkpoint else None))
-        )
+        publication = asyncio.create_task(client.publish_version(state))
         if has_checkpoint and self._is_armed(Trigger.DURING_CHECKPOINT):
             await asyncio.wait([publication], timeout=CHECKPOINT_UPLOAD_S)
             self._stop_at_trigger(Trigger.DURING_CHECKPOINT)
@@ -204,8 +206,14 @@ class BenchLearner:
         if cadence == 1 or not has_checkpoint:
             self._stop_at_trigger(Trigger.AFTER_PUBLISH_BEFORE_CHECKPOINT)
 
+    def _write_checkpoint(self, weights: bytes) -> bytes:
+        time.sleep(self._options.checkpoint_duration_s)
+        return weights
+
     def _stop_before_commit(self, command: Command[Any]) -> None:
-        if isinstance(command, PublishVersion) and command.publication.checkpoint is not None:
+        if isinstance(command, AddCheckpoint) or (
+            isinstance(command, PublishVersion) and command.publication.checkpoint is not None
+        ):
             self._stop_at_trigger(Trigger.DURING_CHECKPOINT)
             self._stop_at_trigger(Trigger.AFTER_CHECKPOINT)
 

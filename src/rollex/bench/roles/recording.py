@@ -12,6 +12,7 @@ from rollex.cluster.config.credentials import load_security, load_voter
 from rollex.cluster.config.schema import Config
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import (
+    AddCheckpoint,
     Checks,
     Command,
     CreateRun,
@@ -43,6 +44,7 @@ class RecordingLedgerClient(LedgerClient):
         self.on_submit: Callable[[Command[Any]], None] = lambda _: None
         self.on_result: Callable[[object], None] = lambda _: None
         self._recorder = recorder
+        self._weights_hashes: dict[int, bytes] = {}
         self._seals = seals or SealRecorder(recorder, 0)
         self._cell_index = config.cell_index
         has_peers = role is Role.VERIFIER and len(load_voter(config).required_hosts) > 1
@@ -83,6 +85,7 @@ class RecordingLedgerClient(LedgerClient):
     ) -> records.Publish | records.Report | None:
         match command:
             case CreateRun(publication=publication) | PublishVersion(publication=publication):
+                self._weights_hashes[publication.version] = publication.weights_hash
                 return records.Publish(
                     now,
                     now,
@@ -91,6 +94,12 @@ class RecordingLedgerClient(LedgerClient):
                     publication.weights_hash,
                     publication.checkpoint is not None,
                     Result.TIMEOUT,
+                )
+            case AddCheckpoint(checkpoint=checkpoint):
+                version, incarnation = checkpoint.version, self._seals.incarnation
+                weights_hash = self._weights_hashes[version]
+                return records.Publish(
+                    now, now, incarnation, version, weights_hash, True, Result.TIMEOUT
                 )
             case ReportVerdicts():
                 verdicts = [

@@ -72,6 +72,8 @@ class LearnerTable(Table, frozen=True, kw_only=True):
     min_batch_samples: PositiveCount
     max_batch_samples: PositiveCount
     checkpoint_every_steps: PositiveCount = 1
+    # Above 0, a checkpoint takes this long, and is committed after its version.
+    checkpoint_duration_s: Quantity = 0.0
     claim_mode: ClaimMode = ClaimMode.PER_STEP
     group_size: Annotated[int, Meta(ge=1, le=1024)]
 

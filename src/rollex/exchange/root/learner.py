@@ -3,8 +3,9 @@
 from rollex.exchange.root.artifacts import advance_window
 from rollex.exchange.root.state import RootState
 from rollex.exchange.uploads import StoreState
-from rollex.protocol.commands import JoinSession, OpenSession, Resumption
+from rollex.protocol.commands import JoinSession, OpenSession, ReportLearnerError, Resumption
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.records import LearnerError
 from rollex.protocol.settings import FIXED_SETTINGS, RunSettings
 
 _REMEMBERED_LEARNER_TOKENS = 64
@@ -22,11 +23,15 @@ def open_session(state: RootState, stores: StoreState, command: OpenSession) -> 
     if command.token not in state.learner_tokens:
         _check_fixed_settings(state, command.settings)
         _check_cell_count(state, command.cell_count)
-        if command.rank_count != state.rank_count and checkpoint.version < state.version:
+        needs_exact_replay = (
+            checkpoint.version < state.version and not command.settings.allow_inexact_replay
+        )
+        if command.rank_count != state.rank_count and needs_exact_replay:
             raise RefusedError(
                 Reason.CONFLICT,
                 f"the learner has {command.rank_count} ranks, but needs {state.rank_count} to "
-                f"recompute the versions after checkpoint {checkpoint.version} exactly",
+                f"recompute the versions after checkpoint {checkpoint.version} exactly; "
+                "run.allow_inexact_replay = true allows another number",
             )
         state.learner_tokens.append(command.token)
         del state.learner_tokens[:-_REMEMBERED_LEARNER_TOKENS]
@@ -76,6 +81,18 @@ def join_session(state: RootState, command: JoinSession) -> Resumption:
         checkpoint,
         [count_known_batches(state, step, command.rank) for step in steps],
         [state.weights_hashes[step] for step in steps],
+    )
+
+
+def record_error(state: RootState, command: ReportLearnerError, time_ms: int) -> None:
+    """Keep a step's first error of the current session, since the other ranks then fail too."""
+    if command.epoch:
+        check_epoch(state, command.epoch)
+        known = state.learner_error
+        if known and (known.epoch, known.version) == (command.epoch, state.version):
+            return
+    state.learner_error = LearnerError(
+        command.detail, command.rank, command.epoch, state.version, time_ms
     )
 
 

@@ -14,7 +14,14 @@ from rollex.protocol.cells import (
 )
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, StoredFile
-from rollex.protocol.records import Checkpoint, DiskReservation, Invite, RestartPoint, Run
+from rollex.protocol.records import (
+    Checkpoint,
+    DiskReservation,
+    Invite,
+    LearnerError,
+    RestartPoint,
+    Run,
+)
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.samples import GroupStatistics
 from rollex.protocol.settings import RunSettings
@@ -189,6 +196,7 @@ class RootState(Struct):
     # Of the run or, until the next one is created, of the last run, whose checkpoints need it.
     policy_file: StoredFile | None = None
     policy_file_blobs: BlobList = []
+    learner_error: LearnerError | None = None
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)

@@ -10,6 +10,7 @@ from typing import Any
 import torch
 from accelerate.utils import broadcast_object_list
 from blake3 import blake3
+from msgspec.structs import replace
 
 from rollex.integrations.trl.batches import OffPolicyGRPOTrainer, Row, create_row
 from rollex.integrations.trl.config import check_config
@@ -52,6 +53,7 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         *,
         max_importance_weight: float = 2.0,
         use_screen: bool = True,
+        checkpoint_every_steps: int = 1,
         evaluate_version: EvaluateVersion | None = None,
         **options: Any,
     ) -> None:
@@ -61,6 +63,11 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
                 f"{', '.join(unsupported)} cannot be passed; problems, rewards and tools come from "
                 f"run.environment, and GRPOTrainer gets only {', '.join(_SUPPORTED_OPTIONS)}"
             )
+        if checkpoint_every_steps < 1:
+            raise ConfigError(
+                f"checkpoint_every_steps is {checkpoint_every_steps}; expected at least 1"
+            )
+        self._checkpoint_every_steps = checkpoint_every_steps
         spec = client.settings.policy
         self.client, self._evaluate_version = client, evaluate_version
         self.policy: Any = load_policy(spec)
@@ -153,7 +160,7 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         return self.client.step, 0
 
     def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
-        # Each optimizer step is published with a checkpoint, whatever `save_strategy` is.
+        # Each optimizer step is published, whatever `save_strategy` is.
         self.control.should_save = self.state.global_step > self.client.step
         super()._maybe_log_save_evaluate(*args, **kwargs)
 
@@ -161,26 +168,35 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         return str(self._checkpoint_directory or super()._get_output_dir(trial))
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
-        with create_checkpoint_path(self.args.output_dir) as directory:
-            # Every rank writes the state of its random generators, into rank 0's directory.
-            [self._checkpoint_directory] = broadcast_object_list([directory])
-            super()._save_checkpoint(model, trial)
-            self._checkpoint_directory = None
-            self.accelerator.wait_for_everyone()
-            state = self._export_state(directory) if self.accelerator.is_main_process else None
+        """Publish the step's version."""
+        state = self._export_state() if self.accelerator.is_main_process else None
+        [has_checkpoint] = broadcast_object_list([self._is_checkpoint_needed()])
+        if has_checkpoint:
+            with create_checkpoint_path(self.args.output_dir) as directory:
+                # Every rank writes the state of its random generators, into rank 0's directory.
+                [self._checkpoint_directory] = broadcast_object_list([directory])
+                super()._save_checkpoint(model, trial)
+                self._checkpoint_directory = None
+                self.accelerator.wait_for_everyone()
+                if state:
+                    (directory / _IDENTIFIER_FILE_NAME).write_bytes(self._model_identifier)
+                    state = replace(state, checkpoint=finish_checkpoint(directory))
         self.client.publish_version(state)
         if state:
             delete_checkpoints(self.client.list_released_checkpoints())
 
-    def _export_state(self, directory: Path) -> TrainerState:
-        (directory / _IDENTIFIER_FILE_NAME).write_bytes(self._model_identifier)
+    def _is_checkpoint_needed(self) -> bool:
+        is_scheduled = self.state.global_step % self._checkpoint_every_steps == 0
+        return is_scheduled or self.control.should_training_stop or self.client.is_checkpoint_due()
+
+    def _export_state(self) -> TrainerState:
         weights, metrics = self.policy.export_weights(self.model), self._get_step_metrics()
         version = self.state.global_step
         if self._evaluate_version and (evaluation := self._evaluate_version(version, weights)):
             metrics |= evaluation
             logs = {f"eval_{name}": value for name, value in evaluation.items()}
             self.callback_handler.on_log(self.args, self.state, self.control, logs)
-        return TrainerState(weights, finish_checkpoint(directory), metrics)
+        return TrainerState(weights, None, metrics)
 
     def _get_step_metrics(self) -> dict[str, float]:
         history = self.state.log_history
