@@ -23,7 +23,10 @@ def count_huge_kib():
 huge_pages.MIN_HEAP_BYTES = 0
 # Otherwise each call is followed by a pause of four times its duration, which load can prolong.
 huge_pages.MAX_TIME_SHARE = 1
-objects = [str(index) for index in range(500_000)]
+# A growing list would leave holes between the arenas, and so too few aligned 2 MiB ranges.
+objects = [None] * 500_000
+for index in range(len(objects)):
+    objects[index] = str(index)
 collapser = huge_pages.HeapCollapser()
 for _ in range(2):
     read_descriptor, write_descriptor = os.pipe()
@@ -44,9 +47,6 @@ for _ in range(2):
 
 @pytest.mark.skipif(
     not are_huge_pages_allowed() or KERNEL_VERSION < (6, 1), reason="needs MADV_COLLAPSE"
-)
-@pytest.mark.xfail(
-    raises=subprocess.TimeoutExpired, strict=False, reason="README.md: it sometimes never ends"
 )
 def test_small_objects_move_into_huge_pages_once_each_forked_child_has_exited():
     subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
