@@ -21,6 +21,7 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
     """The protocol of a TCP transport, and the transport of the application's protocol.
 
     `create_protocol` is called after the handshake. The TCP transport does all flow control.
+    With `server_hostname` it is a client.
     """
 
     __slots__ = (
@@ -34,17 +35,24 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
     )
 
     def __init__(
-        self, context: ssl.SSLContext, create_protocol: Callable[[], asyncio.BaseProtocol]
+        self,
+        context: ssl.SSLContext,
+        create_protocol: Callable[[], asyncio.BaseProtocol],
+        server_hostname: str | None = None,
     ) -> None:
         self._create_protocol = create_protocol
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._tls = context.wrap_bio(
+            self._incoming, self._outgoing, server_hostname is None, server_hostname
+        )
         # None until the handshake has finished, and after the connection is lost.
         self._protocol: asyncio.Protocol | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._start_timer()
+        if not self._tls.server_side:
+            self._read_records()
 
     def data_received(self, data: bytes) -> None:
         try:

@@ -25,7 +25,7 @@ MAX_RESEND_BACKOFF_FACTOR = 8
 # Deferred submissions that each completed one sends, so that a backlog drains geometrically.
 RETRIES_PER_COMPLETION = 8
 
-_RETRIED_REASONS = frozenset(
+RETRIED_REASONS = frozenset(
     {
         Reason.NOT_COMMITTED,
         Reason.UNKNOWN_SESSION,
@@ -133,7 +133,7 @@ class Submitter:
         entry = self.entries.get(sample_id)
         if entry is None or self._channel is None:
             return
-        is_final = refusal.reason not in _RETRIED_REASONS
+        is_final = refusal.reason not in RETRIED_REASONS
         self._observer.on_refused(entry.submission, refusal, is_final)
         if not is_final:
             self._defer_entry(entry, refusal.retry_after_s)

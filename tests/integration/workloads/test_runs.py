@@ -75,6 +75,28 @@ def test_smoke_keeps_the_promises(tmp_path: Path) -> None:
     assert total_share == pytest.approx(1)
 
 
+async def test_protocol_only_machines_pass_audits_and_survive_a_gateway(tmp_path: Path) -> None:
+    faults = format_entries("faults", 'kind="kill", target="gateway:0", at_s=4, duration_s=3')
+    fleet = ["fleet.worker_count=20", "fleet.account_count=20", "fleet.protocol_only_share=0.8"]
+    environment = ["environment.tls=true", "environment.gateway_count=2"]
+    workload = load_quiet_workload(*LONG_RUN, *fleet, *environment, faults)
+    result = await run_workload(workload, deploy_locally(workload, tmp_path))
+    check_safety(result)
+
+    run = result.observations
+    indexes = {machine.index for machine in run.machines if machine.is_protocol_only}
+    moved = {t.machine_index for t in run.truth.machines if t.disconnection_count} & indexes
+    samples = [s for s in run.truth.samples if s.machine_index in indexes and run.is_trained(s)]
+    audited_ids = {r.sample_id for r in run.history.get_records(records.Read) if r.is_reexecuted}
+    assert 0 < len(indexes) < len(run.machines)
+    assert any(sample.segments and sample.sample_id in audited_ids for sample in samples)
+    assert any(sample.machine_index in moved and sample.leased_at_s > 5 for sample in samples)
+    cpu_us = result.report.details["cpu_us_per_sample"]
+    roles = ("applier", "gateway", "learner", "replica", "store", "verifier")
+    assert all(cpu_us[role] > 0 for role in (*roles, "fleet"))
+    assert cpu_us["servers"] == pytest.approx(sum(cpu_us[role] for role in roles), abs=len(roles))
+
+
 async def test_machine_events_happen(tmp_path: Path) -> None:
     events = format_entries(
         "events",

@@ -52,7 +52,9 @@ class LocalPart:
         self._statuses: list[ShardStatus] = []
         nodes = node_host.get_node_pids() if node_host else {}
         directories = {node: node_host.get_node_directory(node) for node in nodes if node_host}
-        self._monitor = UsageMonitor(self._list_process_groups, directories)
+        self._monitor = UsageMonitor(
+            self._list_process_groups, directories, node_host.get_roles if node_host else dict
+        )
         self._monitor_task: asyncio.Task[None] | None = None
         self._supervisor = Supervisor()
         self._supervisor.open()

@@ -18,6 +18,8 @@ SAMPLE_CPU_S = 0.003
 TRANSFER_CPU_S = 0.015
 # Above this, a burst's scheduling delay approaches the limit of a valid run.
 MAX_CORES_PER_PROCESS = 0.6
+# Each has up to two sockets, and takes about 60 µs of CPU time a second.
+PROTOCOL_ONLY_PER_PROCESS = 6000
 # A delta's size over that of its changed weights, and the round trips of its delivery.
 _DELTA_SIZE_RATIO = 0.7
 _MIN_DELIVERY_S = 0.5
@@ -27,6 +29,7 @@ FIRST_PEER_PORT = 8000
 
 def choose_process_count(workload: Workload, machines: Sequence[Machine]) -> int:
     """Return the number of fleet processes for the busiest moment of the run."""
+    machines = [machine for machine in machines if not machine.is_protocol_only]
     times_s = {0.0, *(event.end_s for event in workload.events)}
     steady_cores = max(
         _estimate_cores(workload, [machine for machine in machines if machine.is_online(time_s)])
@@ -39,7 +42,7 @@ def choose_process_count(workload: Workload, machines: Sequence[Machine]) -> int
         int(machine.arrives_at_s) for machine in machines if machine.arrives_at_s
     )
     burst_cores = TRANSFER_CPU_S * max(connection_counts.values(), default=0)
-    return math.ceil((steady_cores + burst_cores) / MAX_CORES_PER_PROCESS)
+    return max(1, math.ceil((steady_cores + burst_cores) / MAX_CORES_PER_PROCESS))
 
 
 def _estimate_cores(workload: Workload, online: Sequence[Machine]) -> float:
@@ -69,25 +72,34 @@ def list_account_rows(machines: Sequence[Machine]) -> list[AccountRow]:
 async def build_shards(
     system: BenchSystem, machines: Sequence[Machine], host_count: int, processes_per_host: int
 ) -> list[list[Shard]]:
-    """Return the shards of each host. A clone is in the shard of its original."""
+    """Return the shards of each host. A clone is in the shard of its original.
+
+    Protocol-only machines have shards of their own, in addition to `processes_per_host`.
+    """
     invites = await import_accounts(system.config, system.ledger, list_account_rows(machines))
     open_invite = await create_invite(system.config, system.ledger, "newcomers", None, None)
-    shard_count = host_count * processes_per_host
+    shipped_count = host_count * processes_per_host
+    protocol_only_count = sum(machine.is_protocol_only for machine in machines)
+    added_count = host_count * math.ceil(
+        protocol_only_count / host_count / PROTOCOL_ONLY_PER_PROCESS
+    )
     artifacts = (await system.wait_for_version(system.workload.first_version)).artifacts
     bases = [each.version for each in artifacts if each.base_version is None]
     bases += [each.base_version or 0 for each in artifacts if each.is_merged_delta]
     shards = [
         Shard(system.workload, [], {}, open_invite, 1 / host_count, base_versions=bases)
-        for _ in range(shard_count)
+        for _ in range(shipped_count + added_count)
     ]
     next_ports = [FIRST_PEER_PORT] * host_count
     for machine in machines:
-        shard_index = machine.identity_index % shard_count
+        shard_index = machine.identity_index % shipped_count
+        if machine.is_protocol_only:
+            shard_index = shipped_count + machine.index % added_count
         shard, host_index = shards[shard_index], shard_index % host_count
         shard.machines.append(machine)
         if machine.account in invites:
             shard.invites[machine.account] = invites[machine.account]
-        if system.local_host is None:
+        if system.local_host is None and not machine.is_protocol_only:
             shard.peer_ports[machine.index] = next_ports[host_index]
             next_ports[host_index] += 1
     return [shards[host_index::host_count] for host_index in range(host_count)]

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import psutil
 
+from rollex.bench.faults.actions import FLEET
+from rollex.bench.metrics.cpu import get_child_role
 from rollex.bench.metrics.report import NodeUsage
 from rollex.bench.workload.machines import Interval
 
@@ -20,16 +22,21 @@ _WRITTEN_SECTORS_FIELD = 6
 
 
 class UsageMonitor:
-    """`list_groups` gives the process IDs of each node. Their descendants count too."""
+    """`list_groups` gives the process IDs of each node. Their descendants count too.
+
+    `get_roles` gives the role of each, by process ID. The others belong to the fleet.
+    """
 
     def __init__(
         self,
         list_groups: Callable[[], Mapping[str, Sequence[int]]],
         directories: Mapping[str, Path],
+        get_roles: Callable[[], Mapping[int, str]] = dict,
     ) -> None:
         self.usages: dict[str, NodeUsage] = defaultdict(NodeUsage)
         self._list_groups = list_groups
         self._directories = directories
+        self._get_roles = get_roles
         # At the last sample, by process ID.
         self._cpu_seconds: dict[int, float] = {}
         # At the first sample, by node.
@@ -40,26 +47,33 @@ class UsageMonitor:
         previous_at, previous_steal_s = None, 0.0
         while True:
             now, steal_s = time.monotonic(), psutil.cpu_times().steal
+            roles = self._get_roles()
             for name, process_ids in self._list_groups().items():
-                cpu_s = await asyncio.to_thread(self._sample_group, name, process_ids)
+                by_role = await asyncio.to_thread(self._sample_group, name, process_ids, roles)
+                cpu_s = sum(by_role.values())
                 if previous_at is not None:
                     usage, elapsed_s = self.usages[name], now - previous_at
                     usage.peak_cores = max(usage.peak_cores, cpu_s / elapsed_s)
                     overlap_share = window.compute_overlap(previous_at, now) / elapsed_s
                     weight = overlap_share / (window.end_s - window.start_s)
                     usage.mean_cores += cpu_s * weight
+                    for role, role_s in by_role.items():
+                        usage.role_cores[role] = usage.role_cores.get(role, 0) + role_s * weight
                     usage.mean_steal_cores += (steal_s - previous_steal_s) * weight
             previous_at, previous_steal_s = now, steal_s
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
-    def _sample_group(self, name: str, process_ids: Sequence[int]) -> float:
-        """Update the peaks, and return the CPU seconds since the last sample."""
-        usage, cpu_s, rss_bytes = self.usages[name], 0.0, 0
-        for process_id in _list_with_descendants(process_ids):
+    def _sample_group(
+        self, name: str, process_ids: Sequence[int], roles: Mapping[int, str]
+    ) -> dict[str, float]:
+        """Update the peaks, and return the CPU seconds of each role since the last sample."""
+        usage, rss_bytes = self.usages[name], 0
+        cpu_seconds: dict[str, float] = defaultdict(float)
+        for process_id, role in _list_with_descendants(process_ids, roles):
             with contextlib.suppress(psutil.Error):
                 process = psutil.Process(process_id)
                 total_s = sum(process.cpu_times()[:2])
-                cpu_s += total_s - self._cpu_seconds.get(process_id, 0.0)
+                cpu_seconds[role] += total_s - self._cpu_seconds.get(process_id, 0.0)
                 self._cpu_seconds[process_id] = total_s
                 rss_bytes += _measure_memory(process)
         usage.peak_rss_mb = max(usage.peak_rss_mb, rss_bytes / _BYTES_PER_MB)
@@ -70,7 +84,7 @@ class UsageMonitor:
                 total_bytes = _read_device_written_bytes(self._directories[name])
                 initial_bytes = self._initial_written_bytes.setdefault(name, total_bytes)
                 usage.written_mb = (total_bytes - initial_bytes) / _BYTES_PER_MB
-        return cpu_s
+        return cpu_seconds
 
 
 def _read_device_written_bytes(directory: Path) -> int:
@@ -80,13 +94,15 @@ def _read_device_written_bytes(directory: Path) -> int:
     return _SECTOR_BYTES * int(path.read_text().split()[_WRITTEN_SECTORS_FIELD])
 
 
-def _list_with_descendants(process_ids: Sequence[int]) -> list[int]:
+def _list_with_descendants(
+    process_ids: Sequence[int], roles: Mapping[int, str]
+) -> list[tuple[int, str]]:
     """Read Linux's list of each main thread's children, which is far cheaper than a full scan."""
-    found = list(process_ids)
-    for process_id in found:
+    found = [(process_id, roles.get(process_id, FLEET)) for process_id in process_ids]
+    for process_id, role in found:
         with contextlib.suppress(OSError):
             children = Path(f"/proc/{process_id}/task/{process_id}/children").read_text()
-            found += map(int, children.split())
+            found += [(int(child), get_child_role(role)) for child in children.split()]
     return found
 
 

@@ -87,6 +87,15 @@ class NodeHost:
             for node, group in self._groups.items()
         }
 
+    def get_roles(self) -> dict[int, str]:
+        """Return the role of each running process of a node, by process ID."""
+        return {
+            process.pid: spec.role
+            for node, specs in self._specs.items()
+            for process, spec in zip(self._groups[node], specs.values(), strict=True)
+            if process.pid
+        }
+
     def count_crashes(self) -> dict[str, int]:
         """Return how often each node's processes exited without being told to."""
         return {

@@ -39,7 +39,8 @@ def build_config_overrides(workload: Workload) -> dict[str, Any]:
     machines_per_gateway = workload.fleet.worker_count / environment.gateway_count
     process_count = math.ceil(machines_per_gateway / MACHINES_PER_GATEWAY_PROCESS)
     return {
-        "gateway.process_count": min(environment.cores_per_node, process_count),
+        "gateway.process_count": environment.gateway_process_count
+        or min(environment.cores_per_node, process_count),
         "gateway.weight_egress_mbit_s": egress_mbit_s / environment.gateway_count,
         "gateway.allow_private_peers": True,
     }
@@ -150,11 +151,13 @@ class BenchSystem:
 
         gateway_addresses = reserve_addresses(self.workload.environment.gateway_count)
         node_count = len(list_candidates(self.workload, "ledger"))
+        has_tls = self.workload.environment.tls
         overrides = build_config_overrides(self.workload) | build_cell_values(
             reserve_addresses(node_count),
             reserve_addresses(node_count),
-            [f"http://{address}" for address in gateway_addresses],
+            [f"http{'s' * has_tls}://{address}" for address in gateway_addresses],
         )
+        overrides["tls"] = has_tls
         self._directory.mkdir(parents=True, exist_ok=True)
         create_local_cluster(self._directory, overrides)
         nodes = list_nodes(self.workload)

@@ -16,6 +16,7 @@ from rollex.protocol.messages import (
     Acknowledged,
     Commit,
     Committed,
+    GatewayMessage,
     Grant,
     Refusal,
     Reveal,
@@ -98,7 +99,11 @@ class ConnectionLog:
             message = decode_worker_message(frame)
         except RefusedError:
             return
-        if not isinstance(message, Commit | Reveal) or self._worker_id is None:
+        if isinstance(message, Commit | Reveal):
+            self.record_request(message, link_delay_s)
+
+    def record_request(self, message: Commit | Reveal, link_delay_s: float) -> None:
+        if self._worker_id is None:
             return
         key = message.commitment if isinstance(message, Commit) else message.salt
         if key not in self._log.submissions:
@@ -114,7 +119,10 @@ class ConnectionLog:
             self._begin_reveal(self._worker_id, submission, provenance, sample)
 
     def record_received(self, frame: bytes) -> None:
-        match decode_gateway_message(frame):
+        self.record_reply(decode_gateway_message(frame))
+
+    def record_reply(self, message: GatewayMessage) -> None:
+        match message:
             case Grant(leases=leases) if self._worker_id is not None:
                 for lease in leases:
                     self._log.record_lease(self._worker_id, lease, time.monotonic())

@@ -27,7 +27,7 @@ from rollex.bench.workload.machines import Machine
 from rollex.cluster.config.schema import is_loopback
 from rollex.execution.interface import GenerationRunner
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.invites import decode_invite
+from rollex.protocol.invites import InviteCode, decode_invite
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import RunDescription
 from rollex.worker.core import Worker
@@ -78,7 +78,7 @@ class SimulatedMachine:
             await clock.sleep_until(machine.arrives_at_s)
         if self._original is not None:
             self._copy_disk(self._original)
-        local_host = self._choose_local_host()
+        local_host = choose_local_host(self._invite, machine)
         connector = aiohttp.TCPConnector(
             ssl=self._context.ssl_context, local_addr=(local_host, 0) if local_host else None
         )
@@ -182,7 +182,8 @@ class SimulatedMachine:
         return self._runner
 
     def _create_follower(self, on_weights: Callable[[Weights], None]) -> WeightFollower:
-        access, log, local_host = self._access, self._log, self._choose_local_host()
+        access, log = self._access, self._log
+        local_host = choose_local_host(self._invite, self._machine)
         follower = WeightFollower(
             self._storage,
             SimulatedTransport(access, log, local_host),
@@ -219,9 +220,10 @@ class SimulatedMachine:
         self._disk.submissions.update(original._disk.submissions)
         self._log.submissions.update(original._log.submissions)
 
-    def _choose_local_host(self) -> str | None:
-        """Return the source address, or None if the gateways are on other hosts."""
-        if not is_loopback(urlsplit(self._invite.gateway_urls[0]).hostname or ""):
-            return None
-        offset = 0 if self._machine.hardware.has_shared_address else 1 + self._machine.index
-        return str(_SHARED_ADDRESS + offset)
+
+def choose_local_host(invite: InviteCode, machine: Machine) -> str | None:
+    """Return the source address, or None if the gateways are on other hosts."""
+    if not is_loopback(urlsplit(invite.gateway_urls[0]).hostname or ""):
+        return None
+    offset = 0 if machine.hardware.has_shared_address else 1 + machine.index
+    return str(_SHARED_ADDRESS + offset)

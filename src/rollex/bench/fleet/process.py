@@ -12,9 +12,11 @@ import msgspec
 from rollex.bench.fleet.clock import RunClock, create_freezable_task, install_clock_skew
 from rollex.bench.fleet.context import FleetContext, Shard, ShardStatus
 from rollex.bench.fleet.machine import SimulatedMachine
+from rollex.bench.fleet.protocol_machine import ProtocolMachine
 from rollex.bench.history.files import Recorder
 from rollex.bench.metrics.observations import compute_percentile
 from rollex.bench.metrics.truth import FleetTruth
+from rollex.bench.protocol_only.session import SessionGroup
 from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.runtime import run_event_loop
 
@@ -76,17 +78,25 @@ async def measure_scheduling_delay_ms(clock: RunClock, duration_s: float) -> flo
 
 
 async def _start_machines(context: FleetContext, machines: dict[int, SimulatedMachine]) -> None:
-    """Add every machine to `machines`, and wait for those of time 0 to connect."""
+    """Add every shipped worker to `machines`, and wait for those of time 0 to connect."""
     connections = []
     connect_s = context.workload.fleet.worker_count / _CONNECTIONS_PER_S
-    interval_s = max(_MIN_CONNECT_INTERVAL_S, connect_s / max(1, len(context.shard.machines)))
+    interval_s = connect_s / max(1, len(context.shard.machines))
+    group = SessionGroup(context.open_invite)
+    context.start_task(group.watch_sessions())
     for entry in context.shard.machines:
-        original = None if entry.original_index is None else machines[entry.original_index]
-        machine = machines[entry.index] = SimulatedMachine(context, entry, original)
-        context.start_task(machine.run())
-        if entry.arrives_at_s == 0 and original is None:
-            connections.append(machine.observer.has_connected)
-            await asyncio.sleep(interval_s)
+        if entry.is_protocol_only:
+            protocol_machine = ProtocolMachine(context, group, entry)
+            context.start_task(protocol_machine.run())
+            has_connected, min_interval_s = protocol_machine.has_connected, 0.001
+        else:
+            original = None if entry.original_index is None else machines[entry.original_index]
+            machine = machines[entry.index] = SimulatedMachine(context, entry, original)
+            context.start_task(machine.run())
+            has_connected, min_interval_s = machine.observer.has_connected, _MIN_CONNECT_INTERVAL_S
+        if entry.arrives_at_s == 0 and entry.original_index is None:
+            connections.append(has_connected)
+            await asyncio.sleep(max(min_interval_s, interval_s))
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             for has_connected in connections:

@@ -1,5 +1,6 @@
 """The report of a run: every metric, every criterion and the verdict."""
 
+from collections import defaultdict
 from enum import StrEnum
 from typing import Any
 
@@ -7,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from rollex.bench.metrics import integrity, timing, tokens
+from rollex.bench.metrics.cpu import compute_cpu_us_per_sample
 from rollex.bench.metrics.observations import (
     Observations,
     divide,
@@ -48,6 +50,7 @@ class NodeUsage(Struct):
     written_mb: float = 0.0
     # Exits that the injector did not order. Each was followed by a restart.
     crash_count: int = 0
+    role_cores: dict[str, float] = {}
 
 
 class Report(Struct):
@@ -100,7 +103,7 @@ def build_report(
         violations=violations[:MAX_LISTED_VIOLATIONS],
         adversaries=integrity.summarize_adversaries(run),
         nodes=nodes,
-        details=details | _collect_details(run),
+        details=details | _collect_details(run) | _summarize_cpu(run, nodes),
         workload=run.workload,
     )
 
@@ -195,6 +198,20 @@ def _collect_details(run: Observations) -> dict[str, Any]:
         "closed_task_count": len(run.task_close_times_s),
         "scheduling_delay_p99_ms": max(run.truth.scheduling_delays_p99_ms, default=0.0),
         "clock_error_ms": 1000 * run.history.clock_error_s,
+    }
+
+
+def _summarize_cpu(run: Observations, nodes: dict[str, NodeUsage]) -> dict[str, Any]:
+    cores: dict[str, float] = defaultdict(float)
+    for usage in nodes.values():
+        for role, role_cores in usage.role_cores.items():
+            cores[role] += role_cores
+    times_s = (sample.acknowledged_at_s for sample in run.truth.samples)
+    count = sum(time_s is not None and run.window.contains_time(time_s) for time_s in times_s)
+    rate_per_s = count / (run.window.end_s - run.window.start_s)
+    return {
+        "acknowledged_per_s": rate_per_s,
+        "cpu_us_per_sample": compute_cpu_us_per_sample(cores, rate_per_s),
     }
 
 

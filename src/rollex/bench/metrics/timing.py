@@ -57,7 +57,8 @@ def list_ready_to_ack_latencies_ms(run: Observations) -> list[float]:
     for sample in run.honest_samples:
         if sample.progress is Progress.FINISHED and _expects_acknowledgement(run, sample):
             # `link_delay_s` includes the acknowledgement's way back, which follows its timestamp.
-            return_s = run.machines[sample.machine_index].hardware.rtt_s / 2
+            machine = run.machines[sample.machine_index]
+            return_s = 0.0 if machine.is_protocol_only else machine.hardware.rtt_s / 2
             end_s = (sample.acknowledged_at_s or run.workload.duration_s) + return_s
             wait = Interval(sample.ended_at_s or 0.0, end_s)
             wait_s = _compute_uptime_s(wait, outages[sample.machine_index]) - sample.link_delay_s
@@ -215,7 +216,7 @@ def list_join_times_s(run: Observations) -> dict[str, list[float]]:
     times_s: dict[str, list[float]] = defaultdict(list)
     for truth in run.truth.machines:
         machine = run.machines[truth.machine_index]
-        if machine.is_honest and machine.arrives_at_s > 0:
+        if machine.is_honest and machine.arrives_at_s > 0 and not machine.is_protocol_only:
             key = "returning" if machine.has_weights else "new"
             end_s = min(machine.departs_at_s, run.workload.duration_s)
             if truth.installations:

@@ -15,6 +15,7 @@ import numpy as np
 
 from rollex.admin.account_files import AccountRow
 from rollex.admin.accounts import import_accounts
+from rollex.bench.metrics.cpu import compute_cpu_us_per_sample
 from rollex.bench.saturate.machine import CpuSeconds
 from rollex.bench.saturate.options import (
     SAMPLES_PER_STEP,
@@ -72,6 +73,7 @@ class IntakeResult(msgspec.Struct, frozen=True):
     version: int | None
     election_count: int
     cpu_cores: dict[str, float]
+    cpu_us_per_sample: dict[str, int]
     busiest_process_cores: dict[str, float]
     busiest_event_loop_cores: dict[str, float]
     busiest_machine_cores: dict[str, float]
@@ -217,6 +219,7 @@ def _summarize_run(
     times_s = np.sort(select_window(consumed, start.time_s, end.time_s)["time_s"])
     counts = np.diff(np.searchsorted(times_s, np.arange(start.time_s, end.time_s, 10)))
     p50_ms, p99_ms, max_ms = np.percentile(latencies_ms, [50, 99, 100]).round(1).tolist()
+    cpu_cores = _compute_cores(start, end, "process", sum)
     return IntakeResult(
         consumed_per_s=round(len(times_s) / duration_s, 1),
         ack_p50_ms=p50_ms,
@@ -228,7 +231,8 @@ def _summarize_run(
         slowest_10s_per_s=int(counts.min()) / 10 if len(counts) else None,
         version=status.version,
         election_count=end.term - start.term,
-        cpu_cores=_compute_cores(start, end, "process", sum),
+        cpu_cores=cpu_cores,
+        cpu_us_per_sample=compute_cpu_us_per_sample(cpu_cores, len(latencies_ms) / duration_s),
         busiest_process_cores=_compute_cores(start, end, "process", max),
         busiest_event_loop_cores=_compute_cores(start, end, "event_loop", max),
         busiest_machine_cores=_compute_cores(start, end, "machine", max),

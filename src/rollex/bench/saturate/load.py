@@ -1,153 +1,172 @@
-"""A load process: many identities, each the shipped worker with its own connections."""
+"""A load process: many identities, each a protocol-only worker with its own connections."""
 
 import asyncio
-import gc
 import logging
 import random
 import time
+from collections import deque
 from collections.abc import Sequence
-from functools import partial
 
-import msgspec
-from nacl.signing import SigningKey
-
-from rollex.bench.saturate.follower import HashOnlyFollower
-from rollex.bench.saturate.options import Identity, LoadPlan
+from rollex.bench.protocol_only.session import ProtocolSession, SessionGroup
+from rollex.bench.protocol_only.swarm import SwarmClient
+from rollex.bench.saturate.options import TOKENS_PER_SAMPLE, Identity, LoadPlan
 from rollex.bench.saturate.records import SampleLog
-from rollex.environments import load_environment
-from rollex.execution.inline import InlineRunner
-from rollex.execution.interface import Failure, Job, Output
-from rollex.policies import load_policy
-from rollex.protocol.errors import UnavailableError
+from rollex.cluster.garbage_collection import reduce_garbage_collection
+from rollex.environments.synthetic import SyntheticEnvironment
+from rollex.policies.interface import GenerationRequest
+from rollex.policies.synthetic import SyntheticPolicy, build_generation
+from rollex.protocol import messages
 from rollex.protocol.invites import decode_invite
-from rollex.protocol.messages import Refusal
-from rollex.protocol.records import RunDescription
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.payloads import Payload, encode_payload
+from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.samples import Lease
-from rollex.weights.cache.storage import MemoryStorage
-from rollex.weights.swarm.transport import HttpTransport
-from rollex.worker.core import FollowerFactory, Worker
-from rollex.worker.disk import MemoryDisk
-from rollex.worker.events import LeaseEnd, Observer
-from rollex.worker.link import Connection, WebSocketLink, create_ssl_context
-from rollex.worker.options import WorkerOptions
-from rollex.worker.submission import Submission
-from rollex.worker.weights import FollowerOptions, WeightFollower
+from rollex.protocol.swarm import SwarmNotice
+from rollex.worker.submission import Submission, build_submission
 
-MAX_BATCH_SIZE = 8
 START_INTERVAL_S = 0.005
+HEARTBEAT_INTERVAL_S = 4.0
+# The time for which an identity downloads a new version.
+DOWNLOAD_S = 0.1
 # A paced identity makes up for a delay of at most this long.
 MAX_PACING_DEBT_S = 2.0
-# Full collections of a heap of workers would stall the process and inflate the latencies.
-GC_THRESHOLDS = (50_000, 20, 100)
 
+_POLICY = SyntheticPolicy(TOKENS_PER_SAMPLE)
+_SAMPLING = SamplingParameters(TOKENS_PER_SAMPLE)
 _logger = logging.getLogger(__name__)
 
 
-class PacedRunner(InlineRunner):
-    """Finishes batches at once or, if the identity has a rate, as a Poisson process."""
+class LoadSession(ProtocolSession):
+    """Finishes samples at once or, if the identity has a rate, as a Poisson process.
 
-    def __init__(self, identity: Identity, run: RunDescription) -> None:
-        batch_size = min(identity.concurrency, MAX_BATCH_SIZE)
-        super().__init__(
-            load_policy(run.policy),
-            load_environment(run.environment),
-            run.sampling,
-            slot_count=round(identity.concurrency / batch_size),
-            batch_size=batch_size,
-        )
-        self._rate_per_s = identity.rate_per_s
-        self._due_at = 0.0
+    Latency runs from a sample's first reveal to its acknowledgement, retries included.
+    """
 
-    async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:
-        versions = self._weights
-        if self._rate_per_s is not None:
-            now = time.monotonic()
-            self._due_at = max(self._due_at or now, now - MAX_PACING_DEBT_S)
-            self._due_at += len(jobs) * random.expovariate(self._rate_per_s)
-            await asyncio.sleep(self._due_at - now)
-        return self._generate_on_versions(versions, jobs)
-
-
-class AcknowledgementObserver(Observer):
-    """Latency runs from a sample's first reveal to its acknowledgement, retries included."""
-
-    def __init__(self, log: SampleLog) -> None:
-        self.log = log
+    def __init__(
+        self,
+        group: SessionGroup,
+        identity: Identity,
+        problems: Sequence[Problem],
+        log: SampleLog,
+        *,
+        downloads_weights: bool,
+    ) -> None:
+        super().__init__(group, decode_invite(identity.invite), identity.concurrency, None)
+        self.gateway_urls = identity.gateway_urls[:1]
+        self._identity, self._problems, self._log = identity, problems, log
+        self._swarm = SwarmClient(self, 0.0) if downloads_weights else None
+        self._leases: deque[Lease] = deque()
+        self._version: int | None = None
+        self._weights_hashes: dict[int, bytes] = {}
         self._revealed_at: dict[int, float] = {}
+        self._standing_count = 0
+        self._due_at = 0.0
+        self._is_scheduled = False
 
-    def on_reveal_sent(self, submission: Submission) -> None:
-        self._revealed_at.setdefault(submission.sample_id, time.monotonic())
+    def list_lease_ids(self) -> list[int]:
+        return [lease.sample_id for lease in self._leases]
 
-    def on_acknowledged(self, submission: Submission) -> None:
-        latency_s = time.monotonic() - self._revealed_at.pop(submission.sample_id)
-        self.log.add_record(submission.sample_id, submission.payload_digest, latency_s)
+    def send_demand(self) -> None:
+        self._standing_count = self._count_free_slots()
+        demand = messages.Demand(self._version, self._standing_count, self.last_sample_id)
+        self.send_awaited_message(demand)
 
-    def on_refused(self, submission: Submission, refusal: Refusal, is_final: bool) -> None:
-        if is_final:
-            self._record_error(f"sample {submission.sample_id} was refused: {refusal.detail}")
+    def handle_message(self, message: messages.GatewayMessage) -> None:
+        if isinstance(message, messages.Committed):
+            self._revealed_at.setdefault(message.sample_id, time.monotonic())
+        elif isinstance(message, messages.Grant):
+            self._standing_count -= len(message.leases)
+            self._leases += message.leases
+            self._drop_leases(message.cancelled_sample_ids)
+        elif isinstance(message, messages.Announcement):
+            self._follow_manifest(self.group.open_manifest(message.manifest))
+        elif isinstance(message, messages.Welcome):
+            self._drop_leases(message.lost_sample_ids)
+            if self._swarm is not None:
+                self._swarm.join_mesh(message.download_token)
+        elif isinstance(message, messages.Refusal) and message.gateway_urls:
+            # An even assignment must survive the redirection to another cell.
+            pinned_urls = self._identity.gateway_urls
+            message.gateway_urls = [url for url in message.gateway_urls if url in pinned_urls]
+        elif self._swarm is not None and isinstance(message, SwarmNotice):
+            self._swarm.handle_notice(message)
 
-    def on_lease_ended(self, lease: Lease, cause: LeaseEnd, detail: str) -> None:
-        if cause is LeaseEnd.FAILED:
-            self._record_error(f"sample {lease.sample_id} failed: {detail}")
+    def handle_result(self, submission: Submission, refusal: messages.Refusal | None) -> None:
+        now = time.monotonic()
+        latency_s = now - self._revealed_at.pop(submission.sample_id, now)
+        if refusal is None:
+            self._log.add_record(submission.sample_id, submission.payload_digest, latency_s)
+        else:
+            _logger.error("sample %d was refused: %s", submission.sample_id, refusal.detail)
+            self._log.error_count += 1
+        self._schedule_generation()
 
-    def on_disconnected(self, gateway_url: str, detail: str, retry_delay_s: float) -> None:
-        _logger.warning("disconnected from %s: %s", gateway_url, detail)
+    def handle_disconnect(self) -> None:
+        if self.is_attached:
+            _logger.warning("disconnected from %s", self.gateway_url)
+        if self._swarm is not None:
+            self._swarm.leave_mesh()
 
-    def _record_error(self, message: str) -> None:
-        _logger.error(message)
-        self.log.error_count += 1
+    def _count_free_slots(self) -> int:
+        return 0 if self._version is None else max(0, self.slot_count - len(self._leases))
 
+    def _drop_leases(self, sample_ids: list[int]) -> None:
+        if sample_ids:
+            self._leases = deque(each for each in self._leases if each.sample_id not in sample_ids)
+        self._schedule_generation()
 
-class PinnedLink:
-    """Reaches only `gateway_urls`, so that rebalancing cannot undo an even assignment."""
+    def _follow_manifest(self, manifest: Manifest) -> None:
+        if self._version is None or manifest.version > self._version:
+            if self._swarm is not None and self._version is not None:
+                self._swarm.start_download(manifest)
+                asyncio.get_running_loop().call_later(DOWNLOAD_S, self._swarm.finish_download)
+            self._version = manifest.version
+            self._weights_hashes[manifest.version] = manifest.weights_hash
+            self.send_demand()
 
-    def __init__(self, link: WebSocketLink, gateway_urls: list[str]) -> None:
-        self._link = link
-        self._gateway_urls = gateway_urls
+    def _schedule_generation(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            delay_s = max(0.0, self._due_at - time.monotonic())
+            asyncio.get_running_loop().call_later(delay_s, self._generate_samples)
 
-    async def connect(self, gateway_url: str) -> Connection:
-        if gateway_url not in self._gateway_urls:
-            raise UnavailableError(f"this worker is pinned to {self._gateway_urls}")
-        return await self._link.connect(gateway_url)
+    def _generate_samples(self) -> None:
+        self._is_scheduled, now = False, time.monotonic()
+        while self._leases and len(self.requests) < self.slot_count:
+            if rate_per_s := self._identity.rate_per_s:
+                if self._due_at > now:
+                    self._schedule_generation()
+                    break
+                self._due_at = max(self._due_at or now, now - MAX_PACING_DEBT_S)
+                self._due_at += random.expovariate(rate_per_s)
+            self.submit_sample(self._build_submission(self._leases.popleft()))
+        if self.is_attached and self._count_free_slots() > self._standing_count:
+            self.send_demand()
+
+    def _build_submission(self, lease: Lease) -> Submission:
+        weights_hash = self._weights_hashes[lease.version]
+        prompt = self._problems[lease.problem_index].prompt
+        request = GenerationRequest(prompt, lease.seed, _SAMPLING)
+        plan = _POLICY.plan_sample(request, lease.version)
+        payload = Payload(build_generation(weights_hash, request, plan), float(plan.is_correct))
+        return build_submission(self.key, self.run_id, lease, weights_hash, encode_payload(payload))
 
 
 async def run_load(plan: LoadPlan, log: SampleLog) -> None:
-    gc.set_threshold(*GC_THRESHOLDS)
-    observer = AcknowledgementObserver(log)
-    ssl_context = create_ssl_context(decode_invite(plan.identities[0].invite).ca_certificate)
-    link = WebSocketLink(ssl_context)
-    follower_type = WeightFollower if plan.downloads_weights else HashOnlyFollower
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            for identity in plan.identities:
-                transport = HttpTransport(ssl=ssl_context)
-                create_follower = partial(
-                    follower_type, MemoryStorage(), transport, FollowerOptions()
-                )
-                worker = _create_worker(identity, link, observer, create_follower)
-                tasks.create_task(worker.run())
-                await asyncio.sleep(START_INTERVAL_S)
-    finally:
-        await link.close()
-
-
-def _create_worker(
-    identity: Identity,
-    link: WebSocketLink,
-    observer: Observer,
-    create_follower: FollowerFactory,
-) -> Worker:
-    async def create_runner(run: RunDescription) -> PacedRunner:
-        return PacedRunner(identity, run)
-
-    invite = decode_invite(identity.invite)
-    return Worker(
-        msgspec.structs.replace(invite, gateway_urls=identity.gateway_urls[:1]),
-        SigningKey.generate(),
-        WorkerOptions(max_unacknowledged_samples=identity.concurrency, max_prefetch_batches=0),
-        link=PinnedLink(link, identity.gateway_urls),
-        disk=MemoryDisk({}),
-        create_runner=create_runner,
-        create_follower=create_follower,
-        observer=observer,
-    )
+    reduce_garbage_collection()
+    group = SessionGroup(decode_invite(plan.identities[0].invite))
+    problems = SyntheticEnvironment().load_problems()
+    sessions = [
+        LoadSession(group, identity, problems, log, downloads_weights=plan.downloads_weights)
+        for identity in plan.identities
+    ]
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(group.watch_sessions())
+        for session in sessions:
+            session.connect()
+            await asyncio.sleep(START_INTERVAL_S)
+        while True:
+            for session in sessions:
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S / len(sessions))
+                if session.is_attached:
+                    session.send_demand()

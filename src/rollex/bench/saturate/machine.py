@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import psutil
 
+from rollex.bench.metrics.cpu import get_child_role
 from rollex.bench.saturate.options import Plan
 from rollex.bench.saturate.process import write_plan
 from rollex.cluster.local.supervisor import Process, Supervisor
@@ -52,7 +53,7 @@ class SaturationPart:
 
 
 def read_cpu_seconds(processes: Iterable[Process]) -> dict[str, CpuSeconds]:
-    """Return the CPU time of each process and of each of its children, by "NAME/PID"."""
+    """Return the CPU time of each process and of each of its children, by "ROLE-NAME/PID"."""
     cpu_seconds = {}
     times = psutil.cpu_times()._asdict()
     machine_s = sum(times.get(name, 0) for name in _BUSY_CPU_STATES)
@@ -61,7 +62,9 @@ def read_cpu_seconds(processes: Iterable[Process]) -> dict[str, CpuSeconds]:
             root = psutil.Process(process.pid)
             for member in (root, *root.children()):
                 main_threads = [thread for thread in member.threads() if thread.id == member.pid]
-                cpu_seconds[f"{process.name}/{member.pid}"] = CpuSeconds(
+                role = process.name.partition("-")[0]
+                role = role if member is root else get_child_role(role)
+                cpu_seconds[f"{role}-{process.name}/{member.pid}"] = CpuSeconds(
                     sum(member.cpu_times()[:4]),
                     sum(thread.user_time + thread.system_time for thread in main_threads),
                     machine_s,

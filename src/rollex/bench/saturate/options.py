@@ -30,7 +30,7 @@ class SaturateOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def load_process_count(self) -> int:
-        return max(1, min(self.core_count * 10 // 32, self.identity_count))
+        return max(1, min(self.core_count * 6 // 32, self.identity_count))
 
     @property
     def gateway_count(self) -> int:

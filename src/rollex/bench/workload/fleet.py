@@ -82,7 +82,20 @@ class _FleetBuilder:
             heapq.heappop(self._action_heap)[2]()
         for machine in self._machines:
             machine.sleeps = merge_intervals(machine.sleeps)
+        self._select_protocol_only_machines()
         return Fleet(self._machines, self._skipped_entries)
+
+    def _select_protocol_only_machines(self) -> None:
+        """Adversaries, clones and machines with link events always run the shipped worker."""
+        share = self._workload.fleet.protocol_only_share
+        cloned_indexes = {machine.original_index for machine in self._machines}
+        for machine in self._machines:
+            machine.is_protocol_only = self._random.random() < share and not (
+                machine.adversary
+                or machine.identity_index in cloned_indexes
+                or machine.list_outages()
+                or machine.slowdowns
+            )
 
     def _schedule_action(self, time_s: float, action: Callable[[], None]) -> None:
         if time_s < self._workload.duration_s:

@@ -86,6 +86,7 @@ class Machine(Struct):
     slowdowns: list[tuple[Interval, float]] = field(default_factory=list)
     # The versions by which its weights are older than those of time 0.
     missed_version_count: int = 0
+    is_protocol_only: bool = False
 
     @property
     def is_honest(self) -> bool:

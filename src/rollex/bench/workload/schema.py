@@ -48,6 +48,10 @@ class EnvironmentTable(Table, frozen=True, kw_only=True):
     cores_per_node: PositiveCount
     ledger_rtt_ms: Quantity = 0.0
     fsync_ms: Quantity = 0.0
+    # A `cluster` always has TLS.
+    tls: bool = False
+    # None: one for every 1,500 of its machines, and at most one per core.
+    gateway_process_count: PositiveCount | None = None
     weight_egress_mbit_s: PositiveQuantity
     verifier_slots: PositiveCount
     verifier_seconds_per_sample: Quantity
@@ -122,6 +126,7 @@ class FleetTable(Table, frozen=True, kw_only=True):
     peer_serving_share: Share = 1.0
     upload_cap_share: Share = 1.0
     shared_address_share: Share = 0.0
+    protocol_only_share: Share = 0.0
 
     def __post_init__(self) -> None:
         require_order(self, "account_count", "worker_count")

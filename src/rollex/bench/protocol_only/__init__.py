@@ -1,0 +1,1 @@
+"""Workers that speak the protocol without the shipped worker, for a fraction of its CPU time."""
