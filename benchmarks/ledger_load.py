@@ -1,7 +1,7 @@
 """Gives one cell a large workload's load on one machine, by leaving out the workers' connections.
 
 The ledger, the verifiers, the learner and the faults are those of `rollex bench run`. In place of
-each gateway process, one process feeds a gateway's `IntakeQueue` from modelled machines, which are
+each gateway process, one process feeds a gateway's queues from modelled machines, which are
 honest and stay online. They fetch no weights and sign nothing, and no history is checked.
 
 Run from the repository root:
@@ -35,8 +35,11 @@ from rollex.bench.workload.loading import load_workload
 from rollex.bench.workload.sample_model import SAMPLING, SampleModel, build_run_settings
 from rollex.cluster.clients import open_clients
 from rollex.cluster.garbage_collection import reduce_garbage_collection
+from rollex.gateway.budgets import MessageBudget
 from rollex.gateway.credit import FIRST_REPORT_DELAY_S, REPORT_INTERVAL_S
+from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.session_updates import SessionUpdater
 from rollex.learner.problems import load_problems
 from rollex.ledger.client.run_watcher import watch_bans, watch_run
 from rollex.policies.interface import GenerationRequest
@@ -44,8 +47,8 @@ from rollex.policies.synthetic import SyntheticSequence
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
-from rollex.protocol.messages import Commit, Demand, Grant, Reservation
-from rollex.protocol.operations import AttachSession, CommitSample, RequestLeases, RevealSample
+from rollex.protocol.messages import Commit, Demand, Reservation
+from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
 from rollex.protocol.payloads import Payload, encode_payload
 from rollex.protocol.queries import GetCredit, GetStatus
 from rollex.protocol.roles import Role
@@ -73,7 +76,9 @@ class Gateway:
         ):
             self.ledger, self.call_later = clients.ledger, asyncio.get_running_loop().call_later
             self.intake = IntakeQueue(clients.ledger, clients.blobs, process_count)
-            self.tasks.create_task(self.intake.run())
+            self.updater, self.lists = SessionUpdater(self.intake), WaitingLists()
+            for service in (self.intake, self.updater, self.lists):
+                self.tasks.create_task(service.run())
             self.tasks.create_task(self.poll_bans())
             workers = []
             async for view in watch_run(clients.ledger):
@@ -91,6 +96,10 @@ class Gateway:
 
 
 class Worker:
+    """It is also the `Channel` of its `DemandTracker`."""
+
+    is_closed = False
+
     def __init__(self, gateway, machine, invite, manifest):
         self.gateway, self.hardware = gateway, machine.hardware
         # Each with the time from which its weights are used.
@@ -106,7 +115,10 @@ class Worker:
         gateway.intake.submit_operation(operation, self.handle_welcome)
 
     def handle_welcome(self, welcome):
-        self.worker_id = welcome.worker_id
+        self.worker_id, self.budget, gateway = welcome.worker_id, MessageBudget(), self.gateway
+        self.tracker = DemandTracker(
+            self.worker_id, self.session_id, self, gateway.updater, gateway.lists, print
+        )
         self.gateway.call_later(random.uniform(0, HEARTBEAT_INTERVAL_S), self.send_heartbeat)
         self.gateway.call_later(random.uniform(1, 2) * FIRST_REPORT_DELAY_S, self.query_credit)
 
@@ -137,12 +149,11 @@ class Worker:
             reservations.append(Reservation(sample_id, segments))
         first_count = math.ceil(tokens_per_s * RESERVED_S)
         demand = Demand(version, count, self.last_sample_id, first_count, reservations)
-        operation = RequestLeases(self.worker_id, self.session_id, demand)
-        self.gateway.intake.submit_operation(operation, self.handle_grant)
+        self.tracker.update_demand(demand)
 
-    def handle_grant(self, grant):
+    def send_message(self, grant):
         gateway = self.gateway
-        for lease in grant.leases if isinstance(grant, Grant) else ():
+        for lease in grant.leases:
             if lease.sample_id > self.last_sample_id:
                 self.last_sample_id = lease.sample_id
                 self.free_slot_count -= 1

@@ -31,12 +31,13 @@ from rollex.protocol.errors import UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.messages import Commit, Demand
-from rollex.protocol.operations import AttachSession, CommitSample, RequestLeases, RevealSample
+from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
 from rollex.protocol.queries import CountReadySamples, ListFinishedPages
 from rollex.protocol.records import Run, RunDescription
 from rollex.protocol.settings import RunSettings
 from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
+from tests.support.demands import create_update
 from tests.support.exchange import (
     NO_AUDITS,
     RECEIPTS,
@@ -118,9 +119,9 @@ class Load:
             await asyncio.sleep(max(0, next_at - time.monotonic()))
             next_at = max(next_at + interval_s, time.monotonic() - 1)
             demand = Demand(self._version, arguments.batch_size, 0)
-            (grant,) = await self._time_intake([RequestLeases(worker_id, session_id, demand)])
+            (result,) = await self._time_intake([create_update(worker_id, session_id, demand)])
             commits, reveals = [], []
-            for lease in grant.leases:
+            for lease in result.grants[0].leases:
                 digest, weights_hash = os.urandom(32), hash_text(f"weights {lease.version}")
                 key = (lease.sample_id, lease.task_id, lease.seed, lease.version)
                 commits.append(

@@ -28,15 +28,18 @@ from rollex.ledger.replica.archiver import SAMPLES_PER_READ
 from rollex.protocol import commands, queries
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.messages import Commit, Demand, Grant
-from rollex.protocol.operations import CommitSample, RequestLeases, RevealSample
+from rollex.protocol.messages import Commit, Grant
+from rollex.protocol.operations import CommitSample, LeaseRequest, RevealSample, UpdateSessions
 from rollex.protocol.rewards import BaselineKind
+from rollex.protocol.segments import Segment, count_tokens, extend_segments, truncate_segments
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import HOST, RECEIPTS, Harness, create_upload, hash_text
 
 ROUND_MS = 10
 HEARTBEAT_MS = 8000
 PAYLOAD_BYTES = 16_000
+# Reserved with a lease, and for each lease with each heartbeat.
+FIRST_TOKEN_COUNT, ADDED_TOKEN_COUNT = 500, 1000
 
 
 @dataclass(frozen=True)
@@ -97,6 +100,9 @@ class Recorder(Harness):
         self.timers = defaultdict(list)
         self.operations = defaultdict(list)
         self.open_audit_count = 0
+        # By session ID and sample ID.
+        self.reservations = defaultdict(dict)
+        self.requests, self.extensions, self.sequence = [], [], 0
         super().__init__(
             problem_count=100_000,
             group_size=options.group_size,
@@ -154,6 +160,7 @@ class Recorder(Harness):
                     function()
 
     def send_operations(self):
+        self.send_demands()
         operations, self.operations = self.operations, defaultdict(list)
         size = self.load.operations_per_intake
         for name, items in operations.items():
@@ -163,29 +170,52 @@ class Recorder(Harness):
                 for (_, handle_result), result in zip(batch, results, strict=True):
                     handle_result(result)
 
-    def send_demand(self, name, worker, count, handle_result):
-        demand = Demand(self.state.version, count, self.state.last_sample_id + 10**6)
-        operation = RequestLeases(worker.worker_id, worker.session_id, demand)
-        self.operations[name].append((operation, handle_result))
+    def send_demands(self):
+        """The extensions have their own operation only so that they are timed apart."""
+        pending, self.requests, size = self.requests, [], self.load.operations_per_intake
+        for start in range(0, len(pending), size):
+            requests, workers = zip(*pending[start : start + size], strict=True)
+            grants = self.update_sessions("leases", requests=[*requests]).grants
+            for worker, grant in zip(workers, grants, strict=True):
+                self.handle_grant(worker, grant)
+        if self.extensions:
+            self.update_sessions("extensions", extensions=self.extensions)
+            self.extensions = []
+
+    def update_sessions(self, name, **fields):
+        self.sequence += 1
+        return self.apply(commands.Intake([UpdateSessions(1, self.sequence, **fields)]), name)[0]
 
     def send_heartbeat(self, worker):
-        self.send_demand("heartbeat", worker, 0, lambda _: None)
+        if worker.session_id not in self.reservations:
+            self.request_lease(worker, count=0)
+        reservations = self.reservations[worker.session_id]
+        for sample_id, segments in reservations.items():
+            token_count = count_tokens(segments) + ADDED_TOKEN_COUNT
+            reservations[sample_id] = extend_segments(segments, self.state.version, token_count)
+            self.extensions.append((worker.worker_id, sample_id, reservations[sample_id]))
         self.call_later(HEARTBEAT_MS, self.send_heartbeat, worker)
 
-    def request_lease(self, worker):
-        self.send_demand("RequestLeases", worker, 1, partial(self.handle_grant, worker))
+    def request_lease(self, worker, count=1):
+        counts = count, self.state.last_sample_id + 10**6, FIRST_TOKEN_COUNT
+        request = LeaseRequest(worker.worker_id, worker.session_id, self.state.version, *counts)
+        request.starts_watch = worker.session_id not in self.reservations
+        self.requests.append((request, worker))
 
     def handle_grant(self, worker, grant):
         if not isinstance(grant, Grant):
             return
-        if not grant.leases:
+        if grant.wait_reason is not None:
             self.call_later(self.load.sample_ms, self.request_lease, worker)
         for lease in grant.leases:
+            segments = (Segment(lease.version, FIRST_TOKEN_COUNT),)
+            self.reservations[worker.session_id][lease.sample_id] = segments
             delay_ms = self.load.sample_ms * self.rng.lognormvariate(-0.245, 0.7)
             self.call_later(delay_ms, self.submit_sample, worker, lease)
 
     def submit_sample(self, worker, lease):
         self.request_lease(worker)
+        reserved = self.reservations[worker.session_id].pop(lease.sample_id)
         if self.rng.random() < self.load.lost_share:
             return
         sample_id, digest = lease.sample_id, hash_text(str(lease.sample_id))
@@ -193,10 +223,11 @@ class Recorder(Harness):
         commit = Commit(
             sample_id, lease.task_id, lease.seed, lease.version, weights_hash, digest, bytes(64)
         )
-        token_count = self.rng.randrange(500, 3500)
+        token_count = min(self.rng.randrange(500, 3500), count_tokens(reserved))
+        segments = truncate_segments(reserved, token_count)
         reveal = RevealSample(
             worker.worker_id, sample_id, digest, bytes(16), digest, PAYLOAD_BYTES, token_count,
-            RECEIPTS, claimed_score=float(sample_id % 2),
+            RECEIPTS, segments=segments[1:] and segments, claimed_score=float(sample_id % 2),
         )  # fmt: skip
 
         def send_reveal(_result):

@@ -21,6 +21,7 @@ from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RetentionSettings, RunSettings, VerificationSettings
 from rollex.protocol.task_changes import DefaultKey, NamedKey, TaskChange
 from tests.random_commands.replicas import ReplicaPair, accepted_counts
+from tests.support.demands import create_update, extract_grant
 from tests.support.exchange import hash_text
 
 
@@ -118,6 +119,9 @@ class History:
 
     def submit_operation(self, session, operation):
         [result] = self.submit_command(session.cell_index, c.Intake([operation]))
+        if isinstance(operation, o.UpdateSessions):
+            del result.grants[:-1]
+            result = extract_grant(operation, result)
         if isinstance(result, Refusal):
             if result.reason is Reason.OTHER_CELL:
                 session.cell_index = int(result.gateway_urls[0])
@@ -252,17 +256,30 @@ class History:
         session = self.draw_session()
         self.submit_operation(session, o.DetachSession(session.worker_id, session.session_id))
 
+    def send_demand(self, session, demand, **flags):
+        """It follows other sessions' demands, whose grants are lost, through one of 3 gateways."""
+        operation = create_update(session.worker_id, session.session_id, demand, **flags)
+        operation.gateway_id = self.rng.randrange(3)
+        gateway = self.logs[session.cell_index].cell.scheduling.gateways.get(operation.gateway_id)
+        if gateway is not None and self.draw_bool(0.95):
+            operation.sequence = gateway.sequence + 1
+        for other in self.rng.choices(self.sessions, k=self.rng.choice([0, 0, 0, 1, 3])):
+            if self.draw_bool(0.5):
+                operation.silences.append((other.session_id, self.rng.choice([0, 12_000, 2**62])))
+            elif other.worker_id is not None:
+                counts = self.rng.choice([1, 2]), other.last_sample_id, demand.token_count
+                request = o.LeaseRequest(other.worker_id, other.session_id, demand.version, *counts)
+                operation.requests.insert(0, request)
+        return self.submit_operation(session, operation)
+
     def request_leases(self):
         session = self.draw_session()
         version = max(0, self.logs[session.cell_index].cell.version - self.draw_bool(0.15))
         demand = Demand(version, self.rng.choice([0, 1, 1, 2, 6]), session.last_sample_id)
         if self.draw_bool(0.6):
             demand.token_count = 1
-        operation = o.RequestLeases(
-            session.worker_id, session.session_id, demand, self.draw_bool(0.05)
-        )
-        operation.is_drawn = self.draw_bool(0.1)
-        grant = self.submit_operation(session, operation)
+        flags = {"is_out_of_turn": self.draw_bool(0.05), "is_drawn": self.draw_bool(0.1)}
+        grant = self.send_demand(session, demand, **flags)
         if grant.wait_reason == "throttled" and not session.leases and self.draw_bool(0.2):
             self.sessions.remove(session)
         for lease in grant.leases:
@@ -298,9 +315,7 @@ class History:
         length = 1 + lease.task_id % 90
         reservation = Reservation(lease.sample_id, tuple(Segment(x, length) for x in versions))
         demand = Demand(versions[-1], 0, 0, reservations=[reservation])
-        self.submit_operation(
-            session, o.RequestLeases(session.worker_id, session.session_id, demand)
-        )
+        self.send_demand(session, demand)
         commitment = hash_text(f"commitment {lease.sample_id}")
         commit = Commit(
             lease.sample_id,

@@ -3,15 +3,24 @@
 import asyncio
 import math
 from collections.abc import Callable
+from types import SimpleNamespace
 from typing import Any
 
 from msgspec.structs import replace
 
 from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.session_updates import SessionUpdater
 from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import Intake
 from rollex.protocol.errors import Reason
-from rollex.protocol.operations import Operation, OperationResult, RevealSample
+from rollex.protocol.messages import Grant
+from rollex.protocol.operations import (
+    Operation,
+    OperationResult,
+    RevealSample,
+    SessionUpdates,
+    UpdateSessions,
+)
 from rollex.protocol.queries import GetRun
 from tests.simulation.cluster import Cluster
 from tests.simulation.ledger_client import LedgerClient
@@ -33,7 +42,9 @@ class GatewayProcess:
         self._ledger = LedgerClient(cluster)
         self._intake = IntakeQueue(self, self)
         self._has_ordered_call = False
+        self._updater = SessionUpdater(self._intake, self.loop.time)
         self.loop.create_task(self._intake.run())
+        self.loop.create_task(self._updater.run())
 
     @property
     def is_silent(self) -> bool:
@@ -69,12 +80,31 @@ class GatewayProcess:
                 if is_reveal:
                     reveal = replace(operation, receipts=[])
                     self._intake.submit_reveal(reveal, b"payload", future.set_result)
+                elif isinstance(operation, UpdateSessions):
+                    self._submit_demand(operation, future)
                 else:
                     self._intake.submit_operation(operation, future.set_result)
             for future in pending:
                 reason = getattr(await future, "reason", None)
                 require(reason is not Reason.INVALID_RECEIPT, "a worker got invalid_receipt")
         reply([future.result() for future in futures])
+
+    def _submit_demand(self, operation: UpdateSessions, future: asyncio.Future) -> None:
+        """Only a session that is not watched asks for a watch, as in `DemandTracker`."""
+        [request], watched = operation.requests, self._updater.watched
+        session = watched.get(request.session_id) or SimpleNamespace(
+            session_id=request.session_id, wait_reason=None, fetch_changes=lambda: None
+        )
+        session.heard_at, session.version = self.loop.time(), request.version
+        request = replace(request, starts_watch=request.session_id not in watched)
+        self._world.counters["demand of a watched session"] += not request.starts_watch
+
+        def handle_result(grant, secrets) -> None:
+            if request.starts_watch and isinstance(grant, Grant):
+                watched[request.session_id] = session
+            future.set_result(SessionUpdates([grant], secrets, 0, False, []))
+
+        self._updater.submit_request(request, operation.extensions, handle_result)
 
     def _run_call(self, call: Process) -> asyncio.Future:
         def run_process() -> Process:

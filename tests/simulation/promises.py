@@ -12,7 +12,7 @@ from rollex.protocol.batches import BatchId, SampleRecord
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Command, Outcome
 from rollex.protocol.messages import Grant, Refusal
-from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
+from rollex.protocol.operations import AttachSession, CommitSample, RevealSample, SessionUpdates
 from rollex.protocol.queries import VoterStatus
 from rollex.protocol.records import Ban, BanCause
 from rollex.protocol.samples import Lease
@@ -131,6 +131,9 @@ class PromiseChecker:
     def _check_operation(self, operation: Any, result: Any) -> None:
         if isinstance(result, Refusal):
             self._counters[f"refused: {result.reason}"] += 1
+        elif isinstance(result, SessionUpdates):
+            for grant in result.grants:
+                self._check_operation(None, grant)
         elif isinstance(result, Grant):
             self._leases.update((lease.sample_id, lease) for lease in result.leases)
         elif isinstance(operation, AttachSession):

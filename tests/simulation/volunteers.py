@@ -13,7 +13,6 @@ from rollex.protocol.operations import (
     CommitSample,
     Operation,
     ReleaseLeases,
-    RequestLeases,
     RevealSample,
 )
 from rollex.protocol.queries import GetRun
@@ -22,6 +21,7 @@ from tests.simulation.cluster import Cluster
 from tests.simulation.ground_truth import compute_claim, compute_honest_digest
 from tests.simulation.ledger_client import LedgerClient
 from tests.simulation.world import Process, require
+from tests.support.demands import create_update, extract_grant
 
 INVITE_ID = compute_digest(b"invite")
 FAULTY_RUN_GROUP_SIZE = 4
@@ -71,7 +71,8 @@ class Worker:
             require(manifest.version >= self._version, "P3a: a worker saw the version go back")
             self._version = manifest.version
             demand = Demand(manifest.version, _SLOT_COUNT, 0)
-            (grant,) = yield from self._submit([RequestLeases(worker_id, session_id, demand)])
+            operation = create_update(worker_id, session_id, demand)
+            grant = extract_grant(operation, *(yield from self._submit([operation])))
             if not isinstance(grant, Grant):
                 return
             is_asleep = not world.is_healed and world.draw_chance(0.1)

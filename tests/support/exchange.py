@@ -7,8 +7,8 @@ from typing import NamedTuple
 import msgspec
 
 from rollex.exchange.cell.batches.state import AbortAction
-from rollex.exchange.cell.scheduling.sessions import iterate_sessions
 from rollex.exchange.cell.scheduling.tasks import find_task_holder, iterate_waiting_groups
+from rollex.exchange.cell.scheduling.watches import SESSION_TIMEOUT_MS
 from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
 from rollex.protocol.batches import BatchId
@@ -23,7 +23,6 @@ from rollex.protocol.operations import (
     AttachSession,
     CommitSample,
     ReleaseLeases,
-    RequestLeases,
     RevealSample,
 )
 from rollex.protocol.queries import ListFinishedPages
@@ -33,6 +32,7 @@ from rollex.protocol.samples import SampleState, get_page_index
 from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RunSettings, VerificationSettings
+from tests.support.demands import create_update, extract_grant
 
 RECEIPTS = [Receipt(0, 1, 2**60), Receipt(1, 1, 2**60)]
 # Unless a test names others, the cell has this one voter.
@@ -115,9 +115,15 @@ class Volunteer:
     ):
         version = self.harness.state.version if version is None else version
         demand = Demand(version, count, self.last_sample_id, token_count, [*reservations])
-        request = RequestLeases(self.worker_id, self.session_id, demand, **flags)
-        grant = self.harness.apply_operation(request)
+        grant = self.send_demand(demand, **flags)
         self.last_sample_id = max([self.last_sample_id, *(x.sample_id for x in grant.leases)])
+        return grant
+
+    def send_demand(self, demand, **flags):
+        operation = create_update(self.worker_id, self.session_id, demand, **flags)
+        grant = extract_grant(operation, self.harness.apply_operation(operation))
+        if isinstance(grant, Refusal):
+            raise RefusedError(grant.reason, grant.detail)
         return grant
 
     def take_lease(self, token_count=ALL_POSITIONS):
@@ -403,13 +409,13 @@ def check_invariants(state):
     sessions = state.scheduling.sessions.values()
     assert state.scheduling.slot_count == sum(s.slot_count for s in sessions)
     assert state.scheduling.online_worker_count == len({s.worker_id for s in sessions})
-    assert sorted(s.session_id for s in iterate_sessions(state)) == sorted(
-        state.scheduling.sessions
+    gateways, deadlines = state.scheduling.gateways, set(state.scheduling.session_deadlines)
+    assert sorted((key, k) for k, gateway in gateways.items() for key in gateway.session_ids) == (
+        sorted((s.session_id, s.gateway_id) for s in sessions if s.gateway_id is not None)
     )
-    seen_times_ms = [s.last_seen_ms for s in iterate_sessions(state)]
-    assert seen_times_ms == sorted(seen_times_ms)
-    versions = Counter(s.version for s in sessions if s.version is not None)
-    assert state.scheduling.session_counts_by_version == versions
+    for session in sessions:
+        deadline = session.last_seen_ms + SESSION_TIMEOUT_MS, session.session_id
+        assert session.gateway_id is not None or deadline in deadlines
     assert all(key <= s.last_lease_id for s in sessions for key in s.leases)
     assert all(state.workers[s.worker_id].ban_index is None for s in sessions)
 

@@ -96,7 +96,7 @@ def _apply_intake(state: State, command: commands.Intake) -> list[operations.Ope
 
 
 _OPERATION_HANDLERS: _Handlers[CellState] = {
-    operations.RequestLeases: demands.request_leases,
+    operations.UpdateSessions: demands.update_sessions,
     operations.CommitSample: submissions.commit_sample,
     operations.RevealSample: submissions.reveal_sample,
     operations.ReleaseLeases: sessions.release_leases,

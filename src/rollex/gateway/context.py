@@ -10,6 +10,7 @@ from rollex.gateway.channel import Channel
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.screening import Screening
+from rollex.gateway.session_updates import SessionUpdater
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
@@ -28,6 +29,7 @@ class GatewayContext:
     blobs: BlobClient
     host_cell: CellClients
     intake: IntakeQueue
+    session_updater: SessionUpdater
     screening: Screening
     waiting_lists: WaitingLists
     tracker: Tracker

@@ -1,7 +1,8 @@
 """Turns each worker's standing demand into lease requests.
 
-A demand that the ledger cannot meet waits here, not in the log. Waiting demands are tried again a
-few at a time, so an idle fleet costs the ledger a constant rate of requests.
+A heartbeat is answered here, and a demand that the ledger cannot meet waits here, not in the log.
+Waiting demands are tried again a few at a time, so an idle fleet costs the ledger a constant rate
+of requests.
 """
 
 import asyncio
@@ -12,14 +13,25 @@ from collections.abc import Callable
 from itertools import cycle, islice
 from statistics import fmean
 
-from msgspec.structs import replace
-
 from rollex.gateway.channel import Channel
-from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.session_updates import OWN_WAIT_REASONS, Secret, SessionUpdater
 from rollex.gateway.speed import SpeedMeter
-from rollex.protocol.messages import Demand, Grant, Refusal, Reservation, WaitReason, restrict_grant
-from rollex.protocol.operations import OperationResult, RequestLeases
+from rollex.protocol.messages import (
+    Demand,
+    Grant,
+    Refusal,
+    Reservation,
+    ReservedTokens,
+    WaitReason,
+    restrict_lease,
+)
+from rollex.protocol.operations import LeaseRequest
+from rollex.protocol.samples import Lease
+from rollex.protocol.seeds import disclose_keys
+from rollex.protocol.segments import count_tokens
 
+_OLD_VERSION = WaitReason.OLD_VERSION
+_LIMIT_REASONS = (WaitReason.THROTTLED, WaitReason.STANDBY)
 _PROBE_INTERVAL_S = 0.05
 _MAX_PROBES = 512
 # A session that is not measured yet ranks as this many times the mean speed of the waiting ones.
@@ -118,6 +130,11 @@ class WaitingLists:
             WaitReason.PROBATION_QUEUE: self.probation,
         }
 
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for waiting_list in (self.admission, self.audit, self.probation):
+                tasks.create_task(waiting_list.run())
+
     def find_list(self, reason: WaitReason | None) -> WaitingList | None:
         return self._lists_by_reason.get(reason)
 
@@ -125,35 +142,53 @@ class WaitingLists:
 class DemandTracker:
     """One session's latest demand. Demands that arrive during a request are merged into one."""
 
+    __slots__ = (
+        *("_channel", "_demand", "_has_new_demand", "_is_closed", "_on_refusal", "_refused_at"),
+        *("_request_count", "_reservations", "_slot_count", "_updater", "_waiting_list"),
+        *("_waiting_lists", "_worker_id", "heard_at", "meter", "session_id", "wait_reason"),
+    )
+
     def __init__(
         self,
         worker_id: int,
         session_id: int,
         channel: Channel,
-        intake: IntakeQueue,
+        updater: SessionUpdater,
         waiting_lists: WaitingLists,
         on_refusal: Callable[[Refusal], None],
     ) -> None:
         self.meter = SpeedMeter()
+        self.session_id = session_id
+        self.heard_at = 0.0
+        self.wait_reason: WaitReason | None = None
         self._worker_id = worker_id
-        self._session_id = session_id
         self._channel = channel
-        self._intake = intake
+        self._updater = updater
         self._waiting_lists = waiting_lists
         self._on_refusal = on_refusal
         self._demand = Demand(None, 0, 0)
-        # Those of the latest demand, until they are submitted. `_demand` has none.
+        # Those of the latest demand, until they are submitted.
         self._reservations: list[Reservation] = []
-        self._wait_reason: WaitReason | None = None
+        # The last that the ledger was told.
+        self._slot_count = 0
+        # When the ledger gave one of `OWN_WAIT_REASONS`. None once that may have ended.
+        self._refused_at: float | None = None
         self._waiting_list: WaitingList | None = None
         self._request_count = 0
         self._has_new_demand = False
         self._is_closed = False
 
+    @property
+    def version(self) -> int | None:
+        return self._demand.version
+
     def update_demand(self, demand: Demand) -> None:
-        self._demand, self._reservations, demand.reservations = demand, demand.reservations, []
+        if self.wait_reason is _OLD_VERSION and demand.version != self._demand.version:
+            self._refused_at = None
+        self._demand, self._reservations = demand, demand.reservations
+        self.heard_at = self._updater.get_time()
         self._has_new_demand = True
-        self._request_for_new_demand()
+        self._serve_new_demand()
 
     def record_delivery(self, token_count: int) -> None:
         self.meter.record_delivery(token_count)
@@ -161,93 +196,156 @@ class DemandTracker:
 
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
-        if self._wait_reason in (WaitReason.THROTTLED, WaitReason.STANDBY):
-            self._has_new_demand = True
-            self._request_for_new_demand()
+        if self.wait_reason in _LIMIT_REASONS:
+            self._refused_at, self._has_new_demand = None, True
+            self._serve_new_demand()
+
+    def fetch_changes(self) -> None:
+        """Ask the ledger whether the session has ended, or one of its leases is cancelled."""
+        self._submit_request(self._build_request(0), [], is_reply=False)
 
     async def probe(self, *, is_drawn: bool = False) -> bool:
         """Try the demand in its turn, and return whether it got a lease or left the list."""
         if self._channel.is_closed:
             self.close()
             return True
-        if self._waiting_list is None or self._intake.is_shedding_leases:
+        if self._waiting_list is None or self._updater.is_shedding_leases:
             return False
         # A renewal in progress does not delay the turn: the ledger applies the two in order.
         is_served: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self._submit_request(self._demand, is_served, is_drawn)
+        request = self._build_request(self._demand.count)
+        request.is_drawn = is_drawn
+        self._submit_request(request, [], is_reply=False, is_served=is_served)
         return await is_served
 
     def close(self) -> None:
         """A grant that is still in flight must not put this back on a list."""
         self._is_closed = True
         self._join_list(None)
+        self._updater.end_watch(self)
 
-    def _request_for_new_demand(self) -> None:
+    def _serve_new_demand(self) -> None:
         if self._request_count or not self._has_new_demand or self._channel.is_closed:
             return
         self._has_new_demand = False
-        demand, admission = self._demand, self._waiting_lists.admission
-        if demand.count == 0:
-            self._join_list(None)
-        elif self._waiting_list is None and (admission.trackers or self._intake.is_shedding_leases):
-            self._join_list(admission)
-        # Out of turn, the request only renews the session and reserves tokens.
-        count = demand.count if self._waiting_list is None else 0
+        demand, updater, count = self._demand, self._updater, self._count_leases_in_turn()
         reservations, self._reservations = self._reservations, []
-        self._submit_request(replace(demand, count=count, reservations=reservations), None)
+        is_watched = updater.watched.get(self.session_id) is self
+        request = None
+        if (
+            count
+            or not is_watched
+            or demand.slot_count != self._slot_count
+            or (demand.version or 0) > updater.latest_version
+        ):
+            request = self._build_request(count)
+            request.starts_watch = not is_watched
+            if demand.slot_count != self._slot_count:
+                request.slot_count = self._slot_count = demand.slot_count
+        if request is not None or reservations:
+            self._submit_request(request, reservations, is_reply=True)
+        else:
+            self._send_grant(Grant([], [], None, demand.version), is_turn=False, is_reply=True)
+
+    def _count_leases_in_turn(self) -> int:
+        """Return the demand's count, or 0 if it has to wait for a probe or a later heartbeat."""
+        count, admission = self._demand.count, self._waiting_lists.admission
+        if count == 0:
+            self._refused_at = None
+            self._join_list(None)
+        elif self._waiting_list is None:
+            if (refused_at := self._refused_at) is not None and (
+                self.heard_at - refused_at < self._updater.retry_interval_s
+            ):
+                return 0
+            if admission.trackers or self._updater.is_shedding_leases:
+                self._join_list(admission)
+        return count if self._waiting_list is None else 0
+
+    def _build_request(self, count: int) -> LeaseRequest:
+        demand, probation = self._demand, self._waiting_lists.probation
+        return LeaseRequest(
+            self._worker_id,
+            self.session_id,
+            demand.version,
+            count,
+            demand.last_sample_id,
+            demand.token_count,
+            bool(probation.trackers) and self._waiting_list is not probation,
+        )
 
     def _submit_request(
-        self, demand: Demand, is_served: asyncio.Future[bool] | None, is_drawn: bool = False
+        self,
+        request: LeaseRequest | None,
+        reservations: list[Reservation],
+        *,
+        is_reply: bool,
+        is_served: asyncio.Future[bool] | None = None,
     ) -> None:
-        def handle_result(result: OperationResult) -> None:
+        version = self._demand.version
+
+        def handle_result(result: Grant | Refusal | None, secrets: list[Secret]) -> None:
             self._request_count -= 1
-            waiting_list = self._waiting_list
-            if isinstance(result, Grant):
-                is_turn = demand.count > 0 and not is_drawn
-                self._handle_grant(result, is_turn=is_turn, is_reply=is_served is None)
-            elif isinstance(result, Refusal):
+            waiting_list, has_leases = self._waiting_list, False
+            if isinstance(result, Refusal):
                 # Otherwise it would stay at the front, and be the only one that is probed.
                 self._join_list(None)
                 self._on_refusal(result)
+            else:
+                grant, is_turn = result or Grant([], [], None, version), False
+                if request is not None:
+                    has_leases = bool(grant.leases)
+                    is_turn = request.count > 0 and not request.is_drawn
+                    if request.starts_watch:
+                        self._start_watch()
+                _disclose_seeds(grant, reservations, secrets)
+                self._send_grant(grant, is_turn=is_turn, is_reply=is_reply)
             if is_served is not None and not is_served.done():
                 # Otherwise throttled workers could keep the number of probes low.
-                has_left = self._waiting_list is not waiting_list
-                is_served.set_result(
-                    has_left or (isinstance(result, Grant) and bool(result.leases))
-                )
-            self._request_for_new_demand()
+                is_served.set_result(has_leases or self._waiting_list is not waiting_list)
+            self._serve_new_demand()
 
         self._request_count += 1
-        probation = self._waiting_lists.probation
-        is_out_of_turn = bool(probation.trackers) and self._waiting_list is not probation
-        operation = RequestLeases(
-            self._worker_id, self._session_id, demand, is_out_of_turn, is_served is None, is_drawn
-        )
-        self._intake.submit_operation(operation, handle_result)
+        extensions = [(self._worker_id, each.sample_id, each.segments) for each in reservations]
+        self._updater.submit_request(request, extensions, handle_result)
 
-    def _handle_grant(self, grant: Grant, *, is_turn: bool, is_reply: bool) -> None:
-        demand = self._demand
-        new_ids = [x.sample_id for x in grant.leases if x.sample_id > demand.last_sample_id]
-        if new_ids:
-            count = max(0, demand.count - len(new_ids))
-            self._demand = replace(demand, count=count, last_sample_id=max(new_ids))
-            self._channel.budget.credit_leases(new_ids)
-            self.meter.record_grant(len(new_ids))
+    def _start_watch(self) -> None:
+        self._updater.watched[self.session_id] = self
+        if self._is_closed:
+            self._updater.end_watch(self)
+
+    def _send_grant(self, grant: Grant, *, is_turn: bool, is_reply: bool) -> None:
+        if grant.leases:
+            self._record_leases(grant.leases)
+            grant.leases = [restrict_lease(lease) for lease in grant.leases]
         if is_turn:
             self._join_list(self._waiting_lists.find_list(grant.wait_reason))
             if self._waiting_list is not None and grant.wait_reason is not None:
                 self._waiting_list.reason = grant.wait_reason
+            if grant.leases and self._refused_at is not None:
+                self._updater.served_retry_count += 1
+            self._refused_at = (
+                self._updater.get_time() if grant.wait_reason in OWN_WAIT_REASONS else None
+            )
         elif self._demand.count == 0:
             self._join_list(None)
         elif self._waiting_list is not None:
             grant.wait_reason = self._waiting_list.reason
+        elif self.wait_reason in OWN_WAIT_REASONS:
+            grant.wait_reason = self.wait_reason
         has_changed = (
-            grant.leases or grant.cancelled_sample_ids or grant.wait_reason != self._wait_reason
+            grant.leases or grant.cancelled_sample_ids or grant.wait_reason != self.wait_reason
         )
         if is_reply or has_changed:
-            restrict_grant(grant)
             self._channel.send_message(grant)
-        self._wait_reason = grant.wait_reason
+        self.wait_reason = grant.wait_reason
+
+    def _record_leases(self, leases: list[Lease]) -> None:
+        demand = self._demand
+        if new_ids := [x.sample_id for x in leases if x.sample_id > demand.last_sample_id]:
+            demand.count, demand.last_sample_id = max(0, demand.count - len(new_ids)), max(new_ids)
+            self._channel.budget.credit_leases(new_ids)
+            self.meter.record_grant(len(new_ids))
 
     def _join_list(self, waiting_list: WaitingList | None) -> None:
         """Leave the current list and go to the back of `waiting_list`."""
@@ -258,3 +356,15 @@ class DemandTracker:
         self._waiting_list = waiting_list
         if waiting_list is not None:
             waiting_list.trackers[self] = None
+
+
+def _disclose_seeds(grant: Grant, reservations: list[Reservation], secrets: list[Secret]) -> None:
+    for reservation, secret in zip(reservations, secrets, strict=True):
+        if secret is None:
+            grant.cancelled_sample_ids.append(reservation.sample_id)
+        else:
+            token_count = count_tokens(reservation.segments)
+            keys = disclose_keys(*secret, token_count)
+            grant.reserved.append(
+                ReservedTokens(reservation.sample_id, secret[0], token_count, keys)
+            )

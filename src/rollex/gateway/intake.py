@@ -19,8 +19,8 @@ from rollex.protocol.operations import (
     Operation,
     OperationResult,
     ReleaseLeases,
-    RequestLeases,
     RevealSample,
+    UpdateSessions,
 )
 from rollex.transport.batcher import Batcher
 
@@ -43,8 +43,8 @@ _MAX_PAYLOADS_PER_WRITE = 256
 _MAX_BYTES_PER_WRITE = 512 * 1024
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
-# A reserved segment takes the ledger as long as this many listed IDs.
-_IDS_PER_SEGMENT = 4
+# Each takes the ledger as long as this many listed IDs.
+_IDS_PER_EXTENSION, _IDS_PER_REQUEST = 4, 16
 _MAX_QUEUED_OPERATIONS = 100_000
 _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
@@ -77,6 +77,8 @@ class IntakeQueue:
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
         self._payload_bytes = 0
         self._is_submitting_in_order = False
+        # An operation may be changed until this changes.
+        self.command_count = 0
         self.ledger_calls = CallTracker(_STAGE_SECONDS.labels("ledger"))
         self.store_calls = CallTracker(_STAGE_SECONDS.labels("store"))
 
@@ -147,6 +149,7 @@ class IntakeQueue:
 
     async def _submit_in_order(self, queued: list[_PendingOperation]) -> None:
         self._is_submitting_in_order = True
+        self.command_count += 1
         for batch in _split_by_size(queued):
             await self._submit_operations(batch)
         self._is_submitting_in_order = False
@@ -180,6 +183,7 @@ def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOpe
             id_count += len(operation.held_sample_ids)
         elif isinstance(operation, ReleaseLeases):
             id_count += len(operation.release.sample_ids)
-        elif isinstance(operation, RequestLeases) and operation.demand.reservations:
-            id_count += _IDS_PER_SEGMENT * operation.demand.count_segments()
+        elif isinstance(operation, UpdateSessions):
+            id_count += _IDS_PER_EXTENSION * len(operation.extensions)
+            id_count += _IDS_PER_REQUEST * len(operation.requests)
     yield queued[start:]

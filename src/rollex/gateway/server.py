@@ -32,6 +32,7 @@ from rollex.gateway.session import (
     is_token_request,
     serve_worker,
 )
+from rollex.gateway.session_updates import SessionUpdater
 from rollex.gateway.weights import WeightService, WeightServiceOptions
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
@@ -111,6 +112,7 @@ class _Gateway:
             ledger, self._intake, options.gateway_urls, options.client_context
         )
         self._screening = Screening(ledger, self._intake.ledger_calls)
+        self._session_updater = SessionUpdater(self._intake)
         self._waiting_lists = WaitingLists()
         self._frame_writer = FrameWriter()
         get_chunks = partial(
@@ -151,10 +153,9 @@ class _Gateway:
             stack.push_async_callback(self._weights.close)
             logger.info("gateway listens on %s:%d", options.host, options.port)
             tasks.create_task(self._intake.run())
+            tasks.create_task(self._session_updater.run())
             tasks.create_task(self._screening.run())
-            tasks.create_task(self._waiting_lists.admission.run())
-            tasks.create_task(self._waiting_lists.audit.run())
-            tasks.create_task(self._waiting_lists.probation.run())
+            tasks.create_task(self._waiting_lists.run())
             tasks.create_task(self._isolation.run(self._refuse_all_connections))
             tasks.create_task(self._enforce_worker_limit())
             tasks.create_task(self._close_idle_connections())
@@ -183,6 +184,7 @@ class _Gateway:
             self._blobs,
             self._host_cell,
             self._intake,
+            self._session_updater,
             self._screening,
             self._waiting_lists,
             self._tracker,

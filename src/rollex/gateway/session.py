@@ -109,7 +109,9 @@ async def serve_worker(
     """Handle messages until the connection closes. The session outlives the connection."""
     intake, worker_id, session_id = context.intake, welcome.worker_id, hello.session_id
     refuse = partial(send_refusal, channel)
-    demands = DemandTracker(worker_id, session_id, channel, intake, context.waiting_lists, refuse)
+    demands = DemandTracker(
+        worker_id, session_id, channel, context.session_updater, context.waiting_lists, refuse
+    )
 
     def count_delivery(token_count: int) -> None:
         if channel.budget.take_lease():

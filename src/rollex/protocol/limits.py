@@ -38,6 +38,10 @@ MAX_RELEASE_DETAIL_LENGTH = 200
 BLOB_SHARE_OF_DISK = 0.8
 
 HEARTBEAT_INTERVAL_S = 8.0
+# A gateway reports a session to the ledger after this much silence.
+MISSED_HEARTBEAT_S = 1.5 * HEARTBEAT_INTERVAL_S
+# A gateway process that watches a session sends an operation at least this often.
+GATEWAY_RENEWAL_INTERVAL_S = 1.0
 # The ledger reopens the tasks of a session that was silent for this long.
 SESSION_TIMEOUT_S = 30.0
 

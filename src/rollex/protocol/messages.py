@@ -1,7 +1,7 @@
 """Messages between a worker and a gateway: one MessagePack array per binary WebSocket frame."""
 
 from enum import StrEnum
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
@@ -273,7 +273,6 @@ GatewayMessage = (
     | SwarmNotice
 )
 
-_Keyed = TypeVar("_Keyed", Lease, ReservedTokens)
 _any_decoder = msgspec.msgpack.Decoder()
 _worker_decoder: "msgspec.msgpack.Decoder[WorkerMessage]" = msgspec.msgpack.Decoder(WorkerMessage)
 _gateway_decoder: "msgspec.msgpack.Decoder[GatewayMessage]" = msgspec.msgpack.Decoder(
@@ -281,16 +280,9 @@ _gateway_decoder: "msgspec.msgpack.Decoder[GatewayMessage]" = msgspec.msgpack.De
 )
 
 
-def restrict_grant(grant: Grant) -> None:
-    """Replace the noise keys in the ledger's `grant` by the keys that its worker may know."""
-    grant.leases = list(map(_restrict_keys, grant.leases))
-    grant.reserved = list(map(_restrict_keys, grant.reserved))
-
-
-def _restrict_keys(item: _Keyed) -> _Keyed:
-    if item.token_count == ALL_POSITIONS:
-        return item
-    return replace(item, keys=disclose_keys(item.seed, item.keys, item.token_count))
+def restrict_lease(lease: Lease) -> Lease:
+    """Replace the noise key in the ledger's `lease` by the keys that its worker may know."""
+    return replace(lease, keys=disclose_keys(lease.seed, lease.keys, lease.token_count))
 
 
 def decode_worker_message(data: bytes) -> WorkerMessage:

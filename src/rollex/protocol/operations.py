@@ -1,11 +1,13 @@
 """The worker requests that a gateway batches into one `Intake` command, and their results."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from rollex.protocol.blobs import Receipt
-from rollex.protocol.limits import Digest
-from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Release, Welcome
-from rollex.protocol.segments import Segments
+from rollex.protocol.limits import Digest, Natural
+from rollex.protocol.messages import Commit, Grant, Refusal, Release, Welcome
+from rollex.protocol.segments import Segment, Segments
 
 
 class _Operation(Struct, tag=True, array_like=True, gc=False):
@@ -29,21 +31,57 @@ class AttachSession(_Operation):
     lacks_tools: bool = False
 
 
-class RequestLeases(_Operation):
-    """Renews the session and meets its demand as far as possible.
-
-    Gives a `Grant` in which all `keys` are the tasks' noise keys. See `restrict_grant`.
-    """
+class LeaseRequest(Struct, array_like=True, omit_defaults=True, gc=False):
+    """A session's demand. The fields up to `token_count`, and `slot_count`, are `Demand`'s."""
 
     worker_id: int
     session_id: int
-    demand: Demand
+    version: int | None
+    count: int
+    last_sample_id: int
+    token_count: int
     # Others wait in the gateway's probation list, so a worker on probation must join it too.
     is_out_of_turn: bool = False
-    # False if the gateway repeats a waiting demand by itself, which must not renew the session.
-    is_heartbeat: bool = True
     # The gateway drew this waiting demand from recent deliveries. It gets only reopened tasks.
     is_drawn: bool = False
+    # The gateway receives the session's heartbeats, and will report when they stop.
+    starts_watch: bool = False
+    slot_count: int = 0
+
+
+# A worker's ID, and the fields of its `Reservation`.
+Extension = tuple[int, int, Annotated[tuple[Segment, ...], Meta(min_length=1)]]
+
+
+class UpdateSessions(_Operation):
+    """The demands that one gateway process has collected. Gives `SessionUpdates`.
+
+    It renews every session that the process watches, so heartbeats stay out of the log.
+    """
+
+    gateway_id: int
+    # It rises by one with each operation of the process. A gap ends all of its watches.
+    sequence: int
+    requests: list[LeaseRequest] = []
+    extensions: list[Extension] = []
+    # The ID of each session whose watch ends, and the milliseconds since its last heartbeat.
+    silences: list[tuple[int, Natural]] = []
+    # The watched sessions by the version that their workers hold. None if it is not counted anew.
+    version_counts: dict[int, int] | None = None
+
+
+class SessionUpdates(Struct, tag=True, array_like=True, gc=False):
+    """All `keys` in `grants` are the tasks' noise keys. See `restrict_lease`."""
+
+    # For each request.
+    grants: list[Grant | Refusal]
+    # For each extension, the task's seed and noise key, or None if it is refused.
+    secrets: list[tuple[int, bytes] | None]
+    latest_version: int
+    # Every watch that began before this operation has ended.
+    is_reset: bool
+    # The sessions whose watch has ended for any other cause. A request returns the cause.
+    unwatched_ids: list[int]
 
 
 class CommitSample(_Operation):
@@ -86,7 +124,7 @@ class DetachSession(_Operation):
 
 
 Operation = (
-    AttachSession | RequestLeases | CommitSample | RevealSample | ReleaseLeases | DetachSession
+    AttachSession | UpdateSessions | CommitSample | RevealSample | ReleaseLeases | DetachSession
 )
 # None is success for an operation that gives no value.
-OperationResult = Welcome | Grant | Refusal | None
+OperationResult = Welcome | SessionUpdates | Refusal | None

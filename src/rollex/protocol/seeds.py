@@ -13,6 +13,9 @@ KEY_BYTES = 8
 _LEVEL_BITS = 6
 _CHILD_COUNT = 1 << _LEVEL_BITS
 _ROOT_LEVEL = 3
+# Of a position, to get its ancestor's index in each level below the root.
+_CHILD_SHIFTS = tuple(range(_LEVEL_BITS * (_ROOT_LEVEL - 1), -1, -_LEVEL_BITS))
+_PURPOSE = b"rollex/1/seeds\0"
 # The number of leaves, which is above `MAX_TOKENS_PER_SAMPLE`. Its one key is the root.
 ALL_POSITIONS = 1 << (_LEVEL_BITS * _ROOT_LEVEL)
 
@@ -61,10 +64,14 @@ def build_position_seeds(task_seed: int, noise_key: bytes) -> PositionSeeds | No
 
 
 def disclose_keys(task_seed: int, noise_key: bytes, token_count: int) -> bytes:
-    """Return the `PositionSeeds.keys` of a `token_count` below `ALL_POSITIONS`."""
+    """Return the `PositionSeeds.keys` of `token_count`."""
+    if token_count == ALL_POSITIONS:
+        return noise_key
+    prefix = _PURPOSE + task_seed.to_bytes(8, "little")
     disclosed, key = b"", noise_key
-    for digit in _list_digits(token_count)[1:]:
-        children = _derive_children(task_seed, key, 0, digit + 1)
+    for shift in _CHILD_SHIFTS:
+        digit = (token_count >> shift) % _CHILD_COUNT
+        children = blake3(prefix + key).digest(KEY_BYTES * (digit + 1))
         disclosed, key = disclosed + children[:-KEY_BYTES], children[-KEY_BYTES:]
     return disclosed
 
@@ -76,5 +83,5 @@ def _list_digits(token_count: int) -> list[int]:
 
 
 def _derive_children(task_seed: int, key: bytes, start: int, count: int) -> bytes:
-    hasher = blake3(b"rollex/1/seeds\0" + task_seed.to_bytes(8, "little") + key)
+    hasher = blake3(_PURPOSE + task_seed.to_bytes(8, "little") + key)
     return hasher.digest(KEY_BYTES * count, seek=KEY_BYTES * start)

@@ -41,7 +41,7 @@ class Demander:
         self._heartbeat_timer: asyncio.TimerHandle | None = None
         self._latencies_s: deque[float] = deque(maxlen=LATENCY_WINDOW_SIZE)
         self.unanswered_since = math.inf
-        # From a demand to its reply; 0 until one is measured.
+        # From a demand to its leases or seeds; 0 until one is measured.
         self.latency_s = 0.0
 
     def attach_channel(self, channel: Channel) -> None:
@@ -80,8 +80,10 @@ class Demander:
     def accept_grant(self, grant: Grant) -> list[Lease]:
         """Return the leases that no earlier grant carried."""
         if self.unanswered_since != math.inf:
-            self._latencies_s.append(time.monotonic() - self.unanswered_since)
-            self.latency_s = statistics.median_low(self._latencies_s)
+            # A gateway answers other demands without the ledger, and so sooner.
+            if grant.leases or grant.reserved:
+                self._latencies_s.append(time.monotonic() - self.unanswered_since)
+                self.latency_s = statistics.median_low(self._latencies_s)
             self.unanswered_since = math.inf
         if grant.version == self._version:
             self.may_get_old_lease = False

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from itertools import chain
 
 import numpy as np
 
@@ -9,12 +10,13 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Intake, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Commit, Demand, Refusal, Reservation
-from rollex.protocol.operations import AttachSession, CommitSample, RequestLeases, RevealSample
+from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.queries import GetRun
 from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment
 from tests.simulation.world import CLIENT, require
+from tests.support.demands import create_update, extract_grant
 from tests.support.exchange import RECEIPTS
 
 _GENERATION = Generation(np.ones(2, np.uint32), -np.ones(2, np.float32), FinishReason.STOP)
@@ -56,9 +58,8 @@ class Worker:
             manifest = await self._fetch_manifest()
             count = 0 if self.cell_index in self._system.idle_cell_indexes else 2
             demand = Demand(manifest.version, count, last_sample_id, token_count=1)
-            [grant] = await self._submit_operations(
-                RequestLeases(welcome.worker_id, self._session_id, demand)
-            )
+            operation = create_update(welcome.worker_id, self._session_id, demand)
+            grant = extract_grant(operation, *await self._submit_operations(operation))
             await asyncio.sleep(self._random.uniform(0.1, 1))
             for lease in grant.leases:
                 last_sample_id = lease.sample_id
@@ -75,7 +76,7 @@ class Worker:
         demand = Demand(version, 0, 0, reservations=[reservation])
         terms = lease.task_id, lease.seed, lease.version, weights_hash
         await self._submit_operations(
-            RequestLeases(worker_id, self._session_id, demand),
+            create_update(worker_id, self._session_id, demand),
             CommitSample(worker_id, Commit(sample_id, *terms, digest, bytes(64))),
             RevealSample(
                 worker_id,
@@ -98,7 +99,7 @@ class Worker:
 
     async def _submit_operations(self, *operations):
         results = await self._cell.ledger.submit(Intake([*operations]))
-        for result in results:
+        for result in chain.from_iterable(getattr(each, "grants", [each]) for each in results):
             if isinstance(result, Refusal):
                 raise RefusedError(result.reason, result.detail, result.gateway_urls)
         return results

@@ -10,17 +10,25 @@ from rollex.protocol.errors import Reason
 from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
 from rollex.protocol.samples import Lease
 from rollex.protocol.settings import VerificationSettings
+from tests.support.demands import HarnessUpdater
 from tests.support.exchange import Harness
 
 
+def create_mock_updater():
+    return Mock(is_shedding_leases=False, latest_version=0, watched={}, get_time=lambda: 0.0)
+
+
+def answer_request(updater, result):
+    updater.submit_request.call_args.args[2](result, [])
+
+
 def test_grant_after_a_cancelled_connection_does_not_block_the_waiting_list():
-    intake, waiting_lists = Mock(is_shedding_leases=False), WaitingLists()
+    updater, waiting_lists = create_mock_updater(), WaitingLists()
     channel = Mock(is_closed=False, close=lambda: setattr(channel, "is_closed", True))
-    tracker = DemandTracker(0, 1, channel, intake, waiting_lists, Mock())
+    tracker = DemandTracker(0, 1, channel, updater, waiting_lists, Mock())
     tracker.update_demand(Demand(0, 1, 0))
-    _, handle_result = intake.submit_operation.call_args.args
     tracker.close()
-    handle_result(Grant([], [], WaitReason.LEARNER_BUSY))
+    answer_request(updater, Grant([], [], WaitReason.LEARNER_BUSY))
     assert not waiting_lists.admission.trackers
 
 
@@ -28,17 +36,17 @@ class Newcomer:
     """A session whose every request is answered with `PROBATION_QUEUE`."""
 
     def __init__(self, waiting_lists, demand_count=1):
-        self.intake = Mock(is_shedding_leases=False)
+        updater = create_mock_updater()
         channel = Mock(is_closed=False)
-        self.tracker = DemandTracker(0, 1, channel, self.intake, waiting_lists, Mock())
+        self.tracker = DemandTracker(0, 1, channel, updater, waiting_lists, Mock())
         self.tracker.update_demand(Demand(0, demand_count, 0))
-        self.request, self._handle_result = self.intake.submit_operation.call_args.args
+        self.request, _, self._handle_result = updater.submit_request.call_args.args
         self._sample_ids = itertools.count(1)
         self.grant_leases(0)
 
     def grant_leases(self, count):
         leases = [Lease(next(self._sample_ids), 0, 0, 0, 0) for _ in range(count)]
-        self._handle_result(Grant(leases, [], WaitReason.PROBATION_QUEUE))
+        self._handle_result(Grant(leases, [], WaitReason.PROBATION_QUEUE), [])
 
     def deliver_samples(self, clock, count, duration_s):
         self.grant_leases(count)
@@ -98,24 +106,12 @@ def test_request_is_out_of_turn_only_while_others_wait_for_verifiers():
     assert [Newcomer(waiting_lists).request.is_out_of_turn for _ in range(2)] == [False, True]
 
 
-class HarnessIntake:
-    """Applies each operation to a real `Exchange`."""
-
-    is_shedding_leases = False
-
-    def __init__(self, harness):
-        self._harness = harness
-
-    def submit_operation(self, operation, handle_result):
-        handle_result(self._harness.apply_operation(operation))
-
-
 def request_lease(harness, waiting_lists, volunteer):
     """Return the list to which the granted lease will be appended."""
     leases = []
     channel = Mock(is_closed=False, send_message=lambda grant: leases.extend(grant.leases))
     identifiers = volunteer.worker_id, volunteer.session_id
-    tracker = DemandTracker(*identifiers, channel, HarnessIntake(harness), waiting_lists, Mock())
+    tracker = DemandTracker(*identifiers, channel, HarnessUpdater(harness), waiting_lists, Mock())
     tracker.update_demand(Demand(0, 1, 0))
     return leases
 
@@ -144,15 +140,15 @@ async def test_new_keys_wait_behind_a_worker_that_has_left_probation():
 
 @pytest.mark.parametrize("is_refused", [True, False])
 async def test_refused_or_closed_demand_leaves_the_front_of_its_list(is_refused):
-    intake, waiting_lists = Mock(is_shedding_leases=False), WaitingLists()
+    updater, waiting_lists = create_mock_updater(), WaitingLists()
     channels = [Mock(is_closed=False), Mock(is_closed=False)]
-    trackers = [DemandTracker(0, 1, each, intake, waiting_lists, Mock()) for each in channels]
+    trackers = [DemandTracker(0, 1, each, updater, waiting_lists, Mock()) for each in channels]
     for tracker in trackers:
         tracker.update_demand(Demand(0, 1, 0))
-        intake.submit_operation.call_args.args[1](Grant([], [], WaitReason.LEARNER_BUSY))
+        answer_request(updater, Grant([], [], WaitReason.LEARNER_BUSY))
     channels[0].is_closed = not is_refused
-    intake.submit_operation = lambda _, handle_result: handle_result(
-        Refusal(Reason.FUTURE_VERSION, "")
+    updater.submit_request = lambda _, __, handle_result: handle_result(
+        Refusal(Reason.FUTURE_VERSION, ""), []
     )
 
     await trackers[0].probe()
@@ -163,11 +159,12 @@ async def test_refused_or_closed_demand_leaves_the_front_of_its_list(is_refused)
 async def test_probes_do_not_keep_the_leases_of_a_silent_worker():
     harness, waiting_lists = Harness(min_batch_samples=4, max_batch_samples=4), WaitingLists()
     volunteer = harness.add_volunteer(slot_count=256)
-    identifiers, intake = (volunteer.worker_id, volunteer.session_id), HarnessIntake(harness)
-    tracker = DemandTracker(*identifiers, Mock(is_closed=False), intake, waiting_lists, Mock())
+    identifiers, updater = (volunteer.worker_id, volunteer.session_id), HarnessUpdater(harness)
+    tracker = DemandTracker(*identifiers, Mock(is_closed=False), updater, waiting_lists, Mock())
     tracker.update_demand(Demand(0, 256, 0))
     for _ in range(29):
         harness.advance_time(1)
+        updater.renew_sessions()
         assert tracker in waiting_lists.admission.trackers
         await tracker.probe()
     assert harness.state.scheduling.sessions[volunteer.session_id].leases

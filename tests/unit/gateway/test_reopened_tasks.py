@@ -11,8 +11,8 @@ import pytest
 from rollex.gateway import demands
 from rollex.protocol.messages import Demand
 from rollex.protocol.settings import VerificationSettings
+from tests.support.demands import HarnessUpdater
 from tests.support.exchange import Harness
-from tests.unit.gateway.test_demands import HarnessIntake
 
 ATTEMPT_COUNT = 60
 
@@ -23,7 +23,7 @@ class WaitingFleet:
     def __init__(self, monkeypatch):
         self.harness = Harness(verification=VerificationSettings(0, 0, probation_count=0))
         self.lists, self.winners, self._reissued = demands.WaitingLists(), [], []
-        self.leases = []
+        self.leases, self._updater = [], HarnessUpdater(self.harness)
         for _ in range(ATTEMPT_COUNT):
             self.leases.append((reader := self.harness.add_volunteer(), reader.take_lease()))
         self._members = []
@@ -62,11 +62,8 @@ class WaitingFleet:
             self._reissued += [(volunteer, tracker, lease) for lease in grant.leases]
 
         channel = Mock(is_closed=False, send_message=send_message)
-        identifiers, intake = (
-            (volunteer.worker_id, volunteer.session_id),
-            HarnessIntake(self.harness),
-        )
-        tracker = demands.DemandTracker(*identifiers, channel, intake, self.lists, Mock())
+        identifiers = volunteer.worker_id, volunteer.session_id
+        tracker = demands.DemandTracker(*identifiers, channel, self._updater, self.lists, Mock())
         for _ in volunteer.submit_samples(delivery_count):
             tracker.record_delivery(1)
         self._members.append((volunteer, tracker))

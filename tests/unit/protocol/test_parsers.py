@@ -21,7 +21,6 @@ from rollex.protocol.messages import (
     decode_gateway_message,
     decode_worker_message,
 )
-from rollex.protocol.operations import RequestLeases
 from rollex.protocol.pages import decode_page, encode_page
 from rollex.protocol.payloads import (
     FinishReason,
@@ -34,6 +33,7 @@ from rollex.protocol.queries import ReadSamples, decode_query
 from rollex.protocol.run import Problem, decode_problems, encode_problems
 from rollex.protocol.samples import Lease, Sample
 from rollex.protocol.swarm import CloseLink
+from tests.support.demands import create_update
 from tests.support.exchange import Harness
 
 encode = msgspec.msgpack.encode
@@ -51,7 +51,7 @@ VALID_INPUTS = {
     decode_payload: create_payload(),
     decode_worker_message: encode(Hello(bytes(32), bytes(64), 1, b"", "name", b"", 1, [1])),
     decode_gateway_message: encode(Grant([Lease(1, 2, 3, 4, 5)], [6], None)),
-    decode_command: encode(Intake([RequestLeases(1, 2, Demand(3, 4, 5))])),
+    decode_command: encode(Intake([create_update(1, 2, Demand(3, 4, 5))])),
     decode_query: encode(ReadSamples([1, 2])),
     decode_problems: encode_problems([Problem("1+1=", {"answer": [2]})]),
     decode_page: encode_page([Sample(1, 2, 3, 4, 5, 6, 7, 0)]),

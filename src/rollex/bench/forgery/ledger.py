@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
@@ -12,14 +12,17 @@ from rollex.protocol.commands import ClaimScope, Command, SealRequest, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import Artifact, StoredFile
-from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Reservation, Welcome
+from rollex.protocol.messages import Commit, Grant, Refusal, Welcome
 from rollex.protocol.operations import (
     AttachSession,
     CommitSample,
+    Extension,
+    LeaseRequest,
     Operation,
     OperationResult,
-    RequestLeases,
     RevealSample,
+    SessionUpdates,
+    UpdateSessions,
 )
 from rollex.protocol.queries import CountReadySamples, GetStatus, ListBans, Status
 from rollex.protocol.records import Ban, Checkpoint, Run, RunDescription
@@ -92,8 +95,9 @@ class InProcessLedger:
         self, worker_id: int, count: int, token_count: int = ALL_POSITIONS
     ) -> list[Lease] | None:
         """Return None if the worker is banned."""
-        demand = Demand(self.version, count, self._last_sample_ids[worker_id], token_count)
-        grant = self._apply_operation(RequestLeases(worker_id, worker_id + 1, demand))
+        counts = count, self._last_sample_ids[worker_id], token_count
+        request = LeaseRequest(worker_id, worker_id + 1, self.version, *counts, starts_watch=True)
+        [grant] = self._update_sessions([request], []).grants
         if not isinstance(grant, Grant):
             return None
         if grant.leases:
@@ -102,9 +106,8 @@ class InProcessLedger:
 
     def reserve_tokens(self, worker_id: int, lease: Lease, segments: Segments) -> bool:
         """Return whether the ledger accepts the reservation."""
-        demand = Demand(self.version, 0, 0, reservations=[Reservation(lease.sample_id, segments)])
-        grant = self._apply_operation(RequestLeases(worker_id, worker_id + 1, demand))
-        return isinstance(grant, Grant) and bool(grant.reserved)
+        [secret] = self._update_sessions([], [(worker_id, lease.sample_id, segments)]).secrets
+        return secret is not None
 
     def submit_sample(
         self,
@@ -193,6 +196,14 @@ class InProcessLedger:
 
     def _apply(self, command: Command[R]) -> R:
         return self._exchange.apply(command, self.time_ms)
+
+    def _update_sessions(
+        self, requests: list[LeaseRequest], extensions: list[Extension]
+    ) -> SessionUpdates:
+        """The repeated `sequence` ends earlier watches, so each session needs its own requests."""
+        return cast(
+            SessionUpdates, self._apply_operation(UpdateSessions(0, 0, requests, extensions))
+        )
 
     def _apply_operation(self, operation: Operation) -> OperationResult:
         [result] = self._apply(commands.Intake([operation]))

@@ -43,11 +43,12 @@ def create_sample(
     repeated_sample_id: int | None = None,
 ) -> Sample:
     state.last_sample_id = sample_id = state.last_sample_id + 1
+    draw = state.draw_bytes(b"seed", task_id)
     sample = Sample(
         sample_id,
         task_id,
         group.problem_index,
-        state.draw_integer(b"seed", task_id),
+        int.from_bytes(draw[:8], "little") >> 1,
         version,
         session.worker_id,
         state.time_ms,
@@ -55,7 +56,7 @@ def create_sample(
         repeated_sample_id,
     )
     sample.sampling, sample.encoded_environment = group.sampling, group.encoded_environment
-    sample.noise_key = state.draw_bytes(b"noise", task_id)[:KEY_BYTES]
+    sample.noise_key = draw[-KEY_BYTES:]
     state.state_counts[_LEASED_INDEX] += 1
     state.workers[session.worker_id].sample_ids[sample_id] = None
     page_index = get_page_index(sample_id)

@@ -8,6 +8,7 @@ from rollex.exchange.cell.batches.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.retention.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.cell.scheduling.demands import is_leasable_version
+from rollex.exchange.cell.scheduling.watches import count_sessions_by_version
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.assignments import count_blocked_checks
 from rollex.exchange.cell.verification.checks import count_queued_rescores
@@ -55,7 +56,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         online_worker_count=state.scheduling.online_worker_count,
         banned_worker_count=sum(not ban.is_lifted for ban in state.bans),
         ban_count=len(state.bans),
-        version_spread=state.scheduling.session_counts_by_version,
+        version_spread=count_sessions_by_version(state),
         last_sample_id=state.last_sample_id,
         sample_counts={value.name.lower(): state.state_counts[value] for value in SampleState},
         verifier_count=len(state.verification.verifiers),
@@ -162,7 +163,7 @@ def _describe_open_step(state: CellState) -> StepProgress:
         admission_block=find_admission_block(state),
         ready_session_count=sum(
             count
-            for version, count in state.scheduling.session_counts_by_version.items()
+            for version, count in count_sessions_by_version(state).items()
             if is_leasable_version(state, version)
         ),
     )

@@ -6,7 +6,7 @@ from collections.abc import Container
 from rollex.exchange.cell.batches.claims import release_claims
 from rollex.exchange.cell.batches.seals import release_covered_batches, resolve_all_batches
 from rollex.exchange.cell.scheduling.leases import expire_stale_samples
-from rollex.exchange.cell.scheduling.sessions import end_session, iterate_sessions
+from rollex.exchange.cell.scheduling.sessions import end_session
 from rollex.exchange.cell.scheduling.state import LeaseLoss, SchedulingState, Share
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.outcomes import end_undecided_check
@@ -36,7 +36,7 @@ def end_work_in_flight(
 ) -> None:
     resolve_all_batches(cell, committed_ids)
     release_claims(cell)
-    for session in list(iterate_sessions(cell)):
+    for session in list(cell.scheduling.sessions.values()):
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
     for verifier_id in list(cell.verification.verifiers):

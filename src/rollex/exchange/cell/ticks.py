@@ -5,8 +5,8 @@ from rollex.exchange.cell.batches import seals
 from rollex.exchange.cell.retention import compaction
 from rollex.exchange.cell.scheduling import (
     admission,
-    demands,
     leases,
+    offers,
     reclamation,
     sessions,
     shares,
@@ -35,7 +35,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
     timeouts.expire_assignments(state)
     delays.update_delays(state)
-    demands.update_unassignable_tasks(state)
+    offers.update_unassignable_tasks(state)
     has_more_work |= seals.consume_committed_samples(state, limit)
     has_more_work |= seals.release_covered_batches(state, limit)
     has_more_work |= admission.enforce_retention(state, 2 * limit)

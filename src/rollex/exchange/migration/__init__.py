@@ -24,6 +24,7 @@ from rollex.exchange.migration import (
     task_changes,
     tokenizers,
     verification,
+    watches,
 )
 from rollex.exchange.migration.records import Record
 from rollex.exchange.state import State
@@ -36,6 +37,7 @@ _LAYOUT_STEPS: list[Callable[[Record], None]] = [
     task_changes.convert_calls_to_keys,
     disk_limit.remove_reserves,
     verification.convert_checks,
+    watches.remove_heartbeat_fields,
     # Last, so that the other steps find the fields where format 5 has them.
     cell_packages.split_cell,
 ]
@@ -43,6 +45,7 @@ _STATE_STEPS: list[Callable[[State], None]] = [
     task_changes.reset_held_out_weights,
     update_file_use,
     verification.queue_checks,
+    watches.add_deadlines,
     reservations.cancel_leases,
 ]
 

@@ -8,6 +8,7 @@ from rollex.exchange.cell.scheduling.losses import attribute_loss, limit_failure
 from rollex.exchange.cell.scheduling.placement import count_lengths, record_unfinished_length
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.tasks import reopen_task
+from rollex.exchange.cell.scheduling.watches import notify_gateway
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification.audits import advance_worker, remove_hold
 from rollex.exchange.cell.verification.checks import detach_rescore
@@ -58,6 +59,7 @@ def lose_lease(
     state.totals.lost_slot_ms += elapsed_ms
     if loss is LeaseLoss.CANCELLED:
         session.cancelled_ids = (*session.cancelled_ids, sample.sample_id)[-MAX_LEASES_PER_SESSION:]
+        notify_gateway(state.scheduling, session)
     elif is_charged and state.time_ms >= state.drain_end_ms:
         failure_weight = attribute_loss(state, sample, loss)
         charge_failed_key(state, state.workers[sample.worker_id])

@@ -7,7 +7,6 @@ distributions and need no floating-point function that could differ between repl
 
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Iterable
 
 from rollex.exchange.cell.scheduling.state import Group, RecentValues, Session
 from rollex.exchange.cell.state import CellState, increment_count
@@ -46,17 +45,17 @@ def compute_pool_size(state: CellState) -> int:
     return min(group_count, _MAX_POOL_SIZE) if group_count > 1 else 0
 
 
-def sort_by_fit(state: CellState, session: Session, groups: list[Group]) -> Iterable[Group]:
-    """Put first the groups whose length ranks as the session's speed does, or that are old."""
+def rank_length(state: CellState, group: Group) -> None:
+    group.length_rank = _record_and_rank(
+        state.scheduling.recent_lengths, group.expected_token_count
+    )
+
+
+def compute_misfits(state: CellState, session: Session, groups: list[Group]) -> list[float]:
+    """A group has a low value if its length ranks as the session's speed does, or if it is old."""
     speed_rank = _record_and_rank(state.scheduling.recent_speeds, session.tokens_per_ms)
-    for group in groups:
-        if group.length_rank < 0:
-            group.length_rank = _record_and_rank(
-                state.scheduling.recent_lengths, group.expected_token_count
-            )
-    ms_per_rank = state.scheduling.step_duration_ms
-    keys = [abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms for g in groups]
-    return map(groups.__getitem__, sorted(range(len(keys)), key=keys.__getitem__))
+    ms_per_rank = float(state.scheduling.step_duration_ms)
+    return [abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms for g in groups]
 
 
 def are_samples_long(state: CellState) -> bool:

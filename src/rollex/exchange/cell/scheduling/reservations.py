@@ -7,37 +7,32 @@ session of the worker. See journal/token-reservations.md.
 from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.messages import Grant, Reservation, ReservedTokens
+from rollex.protocol.operations import Extension
 from rollex.protocol.samples import Sample
-from rollex.protocol.seeds import ALL_POSITIONS
-from rollex.protocol.segments import Segment, Segments, count_tokens, truncate_segments
+from rollex.protocol.segments import Segments, truncate_segments
 
 
-def reserve_first_tokens(state: CellState, sample: Sample, token_count: int) -> None:
-    if token_count >= (sample.sampling or state.settings.sampling).max_tokens:
-        token_count = ALL_POSITIONS
-    sample.reservations = (Segment(sample.version, token_count),)
-
-
-def reserve_tokens(state: CellState, worker_id: int, request: Reservation, grant: Grant) -> None:
-    """Add the result to `grant`. A lost lease can be extended, since it may yet win its task."""
-    sample, requested = state.samples.get(request.sample_id), request.segments
-    if (
-        sample is not None
-        and sample.worker_id == worker_id
-        and sample.state is LEASED
-        and requested[-1].version <= state.version
-    ):
-        token_count, reserved_count = count_tokens(requested), count_tokens(sample.reservations)
-        shorter, longer = requested, sample.reservations
-        if token_count > reserved_count:
-            shorter, longer = longer, shorter
-        if truncate_segments(longer, min(token_count, reserved_count)) == shorter:
+def extend_reservations(
+    state: CellState, extensions: list[Extension]
+) -> list[tuple[int, bytes] | None]:
+    """Return `SessionUpdates.secrets`. A lost lease can be extended, since it may yet win."""
+    secrets: list[tuple[int, bytes] | None] = []
+    get_sample, latest_version = state.samples.get, state.version
+    for worker_id, sample_id, requested in extensions:
+        sample, longer = get_sample(sample_id), None
+        if sample is not None and sample.worker_id == worker_id and sample.state is LEASED:
+            reserved = sample.reservations
+            last, reserved_last = requested[-1], reserved[-1]
+            if last.version == reserved_last.version and requested[:-1] == reserved[:-1]:
+                longer = requested if last.token_count > reserved_last.token_count else reserved
+            elif last.version <= latest_version:
+                longer = _find_longer(reserved, requested)
+        if sample is None or longer is None:
+            secrets.append(None)
+        else:
             sample.reservations = longer
-            result = ReservedTokens(sample.sample_id, sample.seed, token_count, sample.noise_key)
-            grant.reserved.append(result)
-            return
-    grant.cancelled_sample_ids.append(request.sample_id)
+            secrets.append((sample.seed, sample.noise_key))
+    return secrets
 
 
 def check_reserved(sample: Sample, token_count: int, segments: Segments) -> None:
@@ -52,3 +47,16 @@ def check_reserved(sample: Sample, token_count: int, segments: Segments) -> None
             f"the {token_count} tokens of sample {sample.sample_id} differ from its reservations, "
             f"whose versions and token counts are {reserved}",
         )
+
+
+def _find_longer(first: Segments, second: Segments) -> Segments | None:
+    """Return the one that starts with all tokens of the other, or None if they conflict."""
+    if (len(first), first[-1].token_count) > (len(second), second[-1].token_count):
+        first, second = second, first
+    last, counterpart = first[-1], second[len(first) - 1]
+    is_prefix = (
+        last.version == counterpart.version
+        and last.token_count <= counterpart.token_count
+        and first[:-1] == second[: len(first) - 1]
+    )
+    return second if is_prefix else None

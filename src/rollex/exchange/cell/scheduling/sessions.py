@@ -1,7 +1,8 @@
 """Worker sessions: a session holds its leases for as long as heartbeats arrive."""
 
-from collections.abc import Callable, Iterator
-from itertools import islice
+from collections.abc import Callable
+from functools import partial
+from heapq import heappop
 
 from rollex.exchange.cell.accounts import check_not_banned, get_worker
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
@@ -11,15 +12,23 @@ from rollex.exchange.cell.scheduling.losses import record_worker_error
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.tasks import is_task_open, take_open_task
 from rollex.exchange.cell.scheduling.throttling import record_session
-from rollex.exchange.cell.state import CellState, Worker, decrement_count, increment_count
+from rollex.exchange.cell.scheduling.watches import (
+    SESSION_TIMEOUT_MS,
+    expire_gateway,
+    get_last_seen_ms,
+    mark_seen,
+    remove_watch,
+)
+from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import HEARTBEAT_INTERVAL_S, MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
+from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER, MISSED_HEARTBEAT_S
 from rollex.protocol.messages import Welcome
 from rollex.protocol.operations import AttachSession, DetachSession, ReleaseLeases
 
-_SESSION_TIMEOUT_MS = int(SESSION_TIMEOUT_S * 1000)
 # A session that has missed a heartbeat probably belongs to a process that has crashed.
-_MIN_EVICTED_SILENCE_MS = int(1.5 * HEARTBEAT_INTERVAL_S * 1000)
+_MIN_EVICTED_SILENCE_MS = int(MISSED_HEARTBEAT_S * 1000)
+# Ending a session costs about as much as dropping this many void deadlines.
+_DEADLINES_PER_SESSION = 16
 
 
 def attach_session(
@@ -36,7 +45,7 @@ def attach_session(
     if session is None:
         session = _open_session(state, worker, operation)
     set_slot_count(state, session, operation.slot_count)
-    renew_session(state, session)
+    mark_seen(state.scheduling, session, state.time_ms)
     worker.release, session.lacks_tools = operation.release, operation.lacks_tools
 
     held_ids = dict.fromkeys(operation.held_sample_ids)
@@ -53,41 +62,6 @@ def get_session(state: CellState, worker_id: int, session_id: int) -> Session:
         check_not_banned(state, get_worker(state, worker_id))
         raise RefusedError(Reason.UNKNOWN_SESSION, f"session {session_id} has ended; reconnect")
     return session
-
-
-def renew_session(state: CellState, session: Session) -> None:
-    del state.scheduling.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
-    session.last_seen_ms = state.time_ms
-    index_session(state, session)
-
-
-def index_session(state: CellState, session: Session) -> None:
-    """Record `session` as the most recently seen."""
-    try:
-        state.scheduling.session_ids_by_second[session.last_seen_ms // 1000][session.session_id] = (
-            None
-        )
-    except KeyError:
-        state.scheduling.session_ids_by_second[session.last_seen_ms // 1000] = {
-            session.session_id: None
-        }
-
-
-def iterate_sessions(state: CellState) -> Iterator[Session]:
-    """Yield the sessions, least recently seen first."""
-    return (
-        state.scheduling.sessions[key]
-        for keys in state.scheduling.session_ids_by_second.values()
-        for key in keys
-    )
-
-
-def set_session_version(state: CellState, session: Session, version: int | None) -> None:
-    if session.version is not None:
-        decrement_count(state.scheduling.session_counts_by_version, session.version)
-    if version is not None:
-        increment_count(state.scheduling.session_counts_by_version, version)
-    session.version = version
 
 
 def set_slot_count(state: CellState, session: Session, slot_count: int) -> None:
@@ -116,8 +90,7 @@ def end_session(state: CellState, session: Session, loss: LeaseLoss) -> None:
     for sample_id in list(session.leases):
         lose_lease(state, state.samples[sample_id], loss)
     del state.scheduling.sessions[session.session_id]
-    del state.scheduling.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
-    set_session_version(state, session, None)
+    remove_watch(state.scheduling, session)
     worker = state.workers[session.worker_id]
     worker.session_ids.remove(session.session_id)
     state.scheduling.online_worker_count -= not worker.session_ids
@@ -127,22 +100,20 @@ def end_session(state: CellState, session: Session, loss: LeaseLoss) -> None:
 
 def expire_sessions(state: CellState, limit: int) -> bool:
     """End up to `limit` silent sessions, and return whether the limit was reached."""
-    # Finding the first session skips the entries that renewals have deleted, so it is done rarely.
-    if state.time_ms < state.scheduling.next_session_expiry_ms:
-        return False
-    state.scheduling.session_ids_by_second = {
-        second: keys for second, keys in state.scheduling.session_ids_by_second.items() if keys
-    }
-    expired = []
-    for session in islice(iterate_sessions(state), limit):
-        state.scheduling.next_session_expiry_ms = session.last_seen_ms + _SESSION_TIMEOUT_MS + 1
-        if state.time_ms < state.scheduling.next_session_expiry_ms:
-            break
-        expired.append(session)
-    for session in expired:
-        record_session(state.workers[session.worker_id], session)
-        end_session(state, session, LeaseLoss.TIMED_OUT)
-    return len(expired) == limit
+    has_more_work, deadlines = expire_gateway(state), state.scheduling.session_deadlines
+    budget = limit * _DEADLINES_PER_SESSION
+    while budget > 0 and deadlines and deadlines[0][0] < state.time_ms:
+        deadline_ms, session_id = heappop(deadlines)
+        session, budget = state.scheduling.sessions.get(session_id), budget - 1
+        if (
+            session is not None
+            and session.gateway_id is None
+            and session.last_seen_ms + SESSION_TIMEOUT_MS == deadline_ms
+        ):
+            record_session(state.workers[session.worker_id], session)
+            end_session(state, session, LeaseLoss.TIMED_OUT)
+            budget -= _DEADLINES_PER_SESSION - 1
+    return has_more_work or budget <= 0
 
 
 def _record_connection(worker: Worker, operation: AttachSession) -> None:
@@ -158,8 +129,8 @@ def _record_connection(worker: Worker, operation: AttachSession) -> None:
 def _open_session(state: CellState, worker: Worker, operation: AttachSession) -> Session:
     if len(worker.session_ids) >= MAX_SESSIONS_PER_WORKER:
         sessions = [state.scheduling.sessions[session_id] for session_id in worker.session_ids]
-        least_recent = min(sessions, key=lambda session: session.last_seen_ms)
-        silence_ms = state.time_ms - least_recent.last_seen_ms
+        least_recent = min(sessions, key=partial(get_last_seen_ms, state.scheduling))
+        silence_ms = state.time_ms - get_last_seen_ms(state.scheduling, least_recent)
         if silence_ms < _MIN_EVICTED_SILENCE_MS:
             # The evicted worker would reconnect and evict the next one.
             raise RefusedError(
@@ -170,7 +141,6 @@ def _open_session(state: CellState, worker: Worker, operation: AttachSession) ->
         end_session(state, least_recent, LeaseLoss.RELEASED)
     session = Session(operation.session_id, worker.worker_id, 0, state.time_ms)
     state.scheduling.sessions[session.session_id] = session
-    index_session(state, session)
     state.scheduling.online_worker_count += not worker.session_ids
     worker.session_ids.append(session.session_id)
     return session

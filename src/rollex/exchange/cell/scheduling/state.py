@@ -59,8 +59,9 @@ class Session(Struct, array_like=True, gc=False):
     session_id: int
     worker_id: int
     slot_count: int
+    # While a gateway watches it, when that began. See `get_last_seen_ms`.
     last_seen_ms: int
-    version: int | None = None
+    gateway_id: int | None = None
     # Held leases, each mapped to whether it counts against the probation budget.
     leases: dict[int, bool] = {}
     cancelled_ids: tuple[int, ...] = ()
@@ -117,6 +118,18 @@ class Group(Struct, array_like=True, gc=False):
     age_outs: TaskWorkerPairs = ()
 
 
+class Gateway(Struct, array_like=True):
+    """One gateway process, as of its last `UpdateSessions`."""
+
+    sequence: int = 0
+    last_seen_ms: int = 0
+    # The sessions that it watches, and those whose watch has ended since.
+    session_ids: IdSet = {}
+    unwatched_ids: IdSet = {}
+    version_counts: dict[int, int] = {}
+    counted_at_ms: int = 0
+
+
 class RecentValues(Struct, array_like=True):
     """The same values in two orders."""
 
@@ -128,13 +141,11 @@ class SchedulingState(Struct):
     # By the error's text with its numbers replaced.
     worker_errors: dict[str, WorkerError] = {}
     sessions: dict[int, Session] = {}
-    # By the second of `last_seen_ms`. Both levels are least recently seen first.
-    session_ids_by_second: dict[int, IdSet] = {}
-    # No session times out before this.
-    next_session_expiry_ms: int = 0
+    gateways: dict[int, Gateway] = {}
+    # A heap of times and session IDs. An entry is void once its session is watched or seen again.
+    session_deadlines: list[tuple[int, int]] = []
     slot_count: int = 0
     online_worker_count: int = 0
-    session_counts_by_version: dict[int, int] = {}
 
     # Tasks.
     groups: dict[int, Group] = {}

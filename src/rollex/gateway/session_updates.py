@@ -1,0 +1,146 @@
+"""Collects the demands of all sessions into one operation for each command, and watches sessions.
+
+The ledger keeps a session alive for as long as the process that watches it sends any operation.
+The process reports each session whose heartbeats stop (journal/session-updates.md).
+"""
+
+import asyncio
+import secrets
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol, TypeAlias
+
+from rollex.gateway.intake import IntakeQueue
+from rollex.protocol.limits import GATEWAY_RENEWAL_INTERVAL_S, MISSED_HEARTBEAT_S
+from rollex.protocol.messages import Grant, Refusal, WaitReason
+from rollex.protocol.operations import (
+    Extension,
+    LeaseRequest,
+    OperationResult,
+    SessionUpdates,
+    UpdateSessions,
+)
+
+# These end for one session at a time, so no waiting list can tell when.
+OWN_WAIT_REASONS = frozenset(
+    {WaitReason.THROTTLED, WaitReason.STANDBY, WaitReason.OLD_VERSION, WaitReason.NEEDS_TOOLS}
+)
+
+# A task's seed and noise key, or None for a refused extension.
+Secret: TypeAlias = tuple[int, bytes] | None
+OnResult: TypeAlias = Callable[[Grant | Refusal | None, list[Secret]], None]
+
+# All sessions that wait for one of `OWN_WAIT_REASONS` together retry at about this rate,
+# plus `_RETRIES_PER_SUCCESS` times the rate at which retries get a lease.
+_RETRIES_PER_SECOND = 100
+_RETRIES_PER_SUCCESS = 4
+# Of `count_records`. An operation that has reached it is closed.
+_MAX_RECORDS_PER_OPERATION = 1024
+# A process that was paused has not read the heartbeats that wait in its sockets.
+_MAX_REPORTED_SILENCE_S = MISSED_HEARTBEAT_S + GATEWAY_RENEWAL_INTERVAL_S
+
+
+class WatchedSession(Protocol):
+    session_id: int
+    # Of its last heartbeat, by `SessionUpdater.get_time`.
+    heard_at: float
+    wait_reason: WaitReason | None
+
+    @property
+    def version(self) -> int | None: ...
+
+    def fetch_changes(self) -> None: ...
+
+
+class SessionUpdater:
+    def __init__(self, intake: IntakeQueue, get_time: Callable[[], float] = time.monotonic) -> None:
+        self.get_time = get_time
+        # By ID, the sessions whose watch the ledger has confirmed.
+        self.watched: dict[int, WatchedSession] = {}
+        self.latest_version = 0
+        # The least time between the retries of a session that waits for its own reason.
+        self.retry_interval_s = 0.0
+        # Since `retry_interval_s` was computed.
+        self.served_retry_count = 0
+        self._intake = intake
+        # The newest operation. It takes more records until the intake starts its next command.
+        self._operation = UpdateSessions(1 + secrets.randbits(62), 0)
+        self._command_count = -1
+        self._record_count = 0
+        # For each call of `submit_request`: whether it has a request, and its extension count.
+        self._callbacks: list[tuple[OnResult, bool, int]] = []
+        self._unanswered_count = 0
+
+    @property
+    def is_shedding_leases(self) -> bool:
+        return self._intake.is_shedding_leases
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(GATEWAY_RENEWAL_INTERVAL_S)
+            self.renew_sessions()
+
+    def submit_request(
+        self, request: LeaseRequest | None, extensions: list[Extension], on_result: OnResult
+    ) -> None:
+        operation = self._open_operation()
+        if request is not None:
+            operation.requests.append(request)
+        operation.extensions += extensions
+        self._callbacks.append((on_result, request is not None, len(extensions)))
+        self._record_count += 1
+        for _, _, segments in extensions:
+            self._record_count += len(segments)
+
+    def end_watch(self, session: WatchedSession) -> None:
+        if self.watched.get(session.session_id) is session:
+            del self.watched[session.session_id]
+            silence_s = min(self.get_time() - session.heard_at, _MAX_REPORTED_SILENCE_S)
+            self._open_operation().silences.append((session.session_id, round(1000 * silence_s)))
+            self._record_count += 1
+
+    def renew_sessions(self) -> None:
+        """End the watches of the silent sessions, and renew the others."""
+        cutoff, sessions = self.get_time() - MISSED_HEARTBEAT_S, self.watched.values()
+        for session in [each for each in sessions if each.heard_at < cutoff]:
+            self.end_watch(session)
+        waiting_count = len([each for each in sessions if each.wait_reason in OWN_WAIT_REASONS])
+        success_rate = self.served_retry_count / GATEWAY_RENEWAL_INTERVAL_S
+        retry_rate = _RETRIES_PER_SECOND + _RETRIES_PER_SUCCESS * success_rate
+        self.retry_interval_s, self.served_retry_count = waiting_count // retry_rate, 0
+        # During an outage, renewals would only fill the queue.
+        if sessions and (not self._unanswered_count or self._intake.is_ledger_reachable):
+            counts = Counter([each.version for each in sessions])
+            self._open_operation().version_counts = {
+                version: count for version, count in counts.items() if version is not None
+            }
+
+    def _open_operation(self) -> UpdateSessions:
+        intake, operation = self._intake, self._operation
+        is_open = self._command_count == intake.command_count
+        if not is_open or self._record_count >= _MAX_RECORDS_PER_OPERATION:
+            operation = UpdateSessions(operation.gateway_id, operation.sequence + 1)
+            self._operation, self._callbacks, self._record_count = operation, [], 0
+            self._command_count = intake.command_count
+            self._unanswered_count += 1
+            intake.submit_operation(operation, partial(self._handle_result, self._callbacks))
+        return operation
+
+    def _handle_result(
+        self, callbacks: list[tuple[OnResult, bool, int]], result: OperationResult
+    ) -> None:
+        if not isinstance(result, SessionUpdates):
+            raise TypeError(f"the ledger answered UpdateSessions with {result}")
+        self._unanswered_count -= 1
+        self.latest_version = result.latest_version
+        if result.is_reset:
+            self.watched.clear()
+        grants, start = iter(result.grants), 0
+        for on_result, has_request, count in callbacks:
+            on_result(next(grants) if has_request else None, result.secrets[start : start + count])
+            start += count
+        for session_id in result.unwatched_ids:
+            if (session := self.watched.pop(session_id, None)) is not None:
+                session.fetch_changes()

@@ -1,0 +1,183 @@
+"""Real `DemandTracker`s and `SessionUpdater`s on a state machine."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from rollex.gateway.demands import DemandTracker, WaitingLists
+from rollex.protocol.commands import AddBan
+from rollex.protocol.errors import Reason
+from rollex.protocol.messages import Demand, Reservation, WaitReason
+from rollex.protocol.queries import GetStatus
+from rollex.protocol.seeds import disclose_keys
+from rollex.protocol.segments import Segment
+from tests.support.demands import HarnessUpdater
+from tests.support.exchange import Harness, check_invariants
+
+
+class Connection:
+    def __init__(self, updater, volunteer):
+        self.volunteer, self.grants, self.refusals, self.last_sample_id = volunteer, [], [], 0
+        channel = Mock(is_closed=False, send_message=self.grants.append)
+        identifiers = volunteer.worker_id, volunteer.session_id
+        self.tracker = DemandTracker(
+            *identifiers, channel, updater, WaitingLists(), self.refusals.append
+        )
+
+    @property
+    def has_session(self):
+        return self.volunteer.session_id in self.volunteer.harness.state.scheduling.sessions
+
+    def send_demand(self, count=0, version=0, reservations=()):
+        self.tracker.update_demand(Demand(version, count, self.last_sample_id, 8, [*reservations]))
+
+    def take_lease(self):
+        self.send_demand(1)
+        [lease] = self.grants[-1].leases
+        self.last_sample_id = lease.sample_id
+        return lease
+
+
+def create_gateway(connection_count=1, harness=None):
+    harness = harness or Harness()
+    updater = HarnessUpdater(harness)
+    connections = [Connection(updater, harness.add_volunteer()) for _ in range(connection_count)]
+    for connection in connections:
+        connection.send_demand()
+    return harness, updater, *connections
+
+
+def run_seconds(harness, seconds, updaters, connections=(), **demand):
+    for _ in range(seconds):
+        harness.advance_time(1)
+        for connection in connections if harness.time_ms % 8000 == 0 else ():
+            connection.send_demand(**demand)
+        for updater in updaters:
+            updater.renew_sessions()
+    check_invariants(harness.state)
+
+
+def test_heartbeats_are_answered_and_keep_sessions_with_one_operation_a_second():
+    harness, updater, *connections = create_gateway(20)
+    updater.applied.clear()
+    run_seconds(harness, 80, [updater], connections)
+    assert all(each.has_session and len(each.grants) == 11 for each in connections)
+    assert [(each.requests, each.silences) for each in updater.applied] == [([], [])] * 80
+    assert harness.exchange.query(GetStatus()).version_spread == {0: 20}
+
+
+@pytest.mark.parametrize("failure", ["silent worker", "closed connection", "lost gateway"])
+def test_task_is_reopened_30_s_after_the_last_heartbeat(failure):
+    harness, updater, connection, other = create_gateway(2)
+    lease = connection.take_lease()
+    updaters = [] if failure == "lost gateway" else [updater]
+    if failure == "closed connection":
+        connection.tracker.close()
+        updater.apply_operations()
+    run_seconds(harness, 30, updaters, [other] if updaters else [])
+    assert harness.state.samples[lease.sample_id].session_id
+    run_seconds(harness, 1, updaters)
+    assert harness.state.scheduling.reopened_group_ids
+    assert (connection.has_session, other.has_session) == (False, bool(updaters))
+
+
+@pytest.mark.parametrize("is_same_process", [True, False])
+@pytest.mark.parametrize("old_event", ["close", "silence", "late demand", "close during the watch"])
+def test_old_connection_cannot_end_a_session_that_has_moved(old_event, is_same_process):
+    harness, old_updater, old = create_gateway()
+    lease = old.take_lease()
+    new_updater = old_updater if is_same_process else HarnessUpdater(harness)
+    old.volunteer.attach([lease.sample_id])
+    new = Connection(new_updater, old.volunteer)
+    new_updater.is_paused = old_event == "close during the watch"
+    new.send_demand()
+    new_updater.command_count += 1
+    if old_event.startswith("close"):
+        old.tracker.close()
+    elif old_event == "late demand":
+        old_updater.renew_sessions()
+        old.send_demand()
+    new_updater.is_paused = False
+    run_seconds(harness, 96, [old_updater, new_updater], [new])
+    assert harness.state.samples[lease.sample_id].session_id
+    run_seconds(harness, 31, [old_updater, new_updater])
+    assert not new.has_session
+
+
+def test_gateway_that_returns_after_the_timeout_tells_its_workers_to_reconnect():
+    harness, updater, connection = create_gateway()
+    run_seconds(harness, 39, [], [connection])
+    run_seconds(harness, 9, [updater], [connection])
+    assert [refusal.reason for refusal in connection.refusals] == [Reason.UNKNOWN_SESSION]
+
+
+def test_worker_learns_of_a_cancelled_lease_and_of_a_ban_without_a_heartbeat():
+    harness, updater, first, second = create_gateway(2)
+    lost_lease = first.take_lease()
+    first.volunteer.attach([])
+    harness.skip_reissue_wait()
+    lease = second.take_lease()
+    first.volunteer.submit(lost_lease, token_count=8)
+    first.send_demand()
+    assert second.grants[-1].cancelled_sample_ids == [lease.sample_id]
+    first.send_demand()
+    harness.apply(AddBan(first.volunteer.worker_id, "test"))
+    updater.renew_sessions()
+    assert [refusal.reason for refusal in first.refusals] == [Reason.BANNED]
+    run_seconds(harness, 40, [updater], [second])
+    assert second.has_session
+
+
+def test_seeds_follow_the_log_entry_and_bind_another_gateway():
+    harness, updater, first = create_gateway()
+    lease = first.take_lease()
+    harness.publish()
+    updater.is_paused = True
+    first.send_demand(reservations=[Reservation(lease.sample_id, (Segment(0, 100),))])
+    assert not first.grants[-1].reserved
+    updater.is_paused = False
+    updater.apply_operations()
+    noise_key = harness.state.samples[lease.sample_id].noise_key
+    assert lease.keys == disclose_keys(lease.seed, noise_key, 8)
+    assert first.grants[-1].reserved[0].keys == disclose_keys(lease.seed, noise_key, 100)
+    assert not updater.applied[-1].requests
+
+    second = Connection(HarnessUpdater(harness), first.volunteer)
+    for position, is_accepted in ((99, False), (100, True), (101, False)):
+        segments = Segment(0, position), Segment(1, 50)
+        second.send_demand(reservations=[Reservation(lease.sample_id, segments)])
+        grant = second.grants[-1]
+        assert (len(grant.reserved), len(grant.cancelled_sample_ids)) == (
+            is_accepted,
+            1 - is_accepted,
+        )
+
+
+def test_demands_of_one_command_share_an_operation_and_get_their_own_results():
+    _, updater, *connections = create_gateway(5)
+    leases = [connection.take_lease() for connection in connections]
+    updater.applied.clear()
+    updater.is_paused = True
+    for index, (connection, lease) in enumerate(zip(connections, leases, strict=True)):
+        reservation = Reservation(lease.sample_id, (Segment(0, 10 + index),))
+        connection.send_demand(index % 3, reservations=[reservation] * (index % 2))
+    updater.is_paused = False
+    updater.apply_operations()
+    assert len(updater.applied) == 1
+    assert [
+        (len(grant.leases), [each.token_count for each in grant.reserved])
+        for grant in (connection.grants[-1] for connection in connections)
+    ] == [(0, []), (1, [11]), (2, []), (0, [13]), (1, [])]
+
+
+def test_many_refused_demands_are_retried_at_a_bounded_rate_until_their_reason_ends():
+    harness = Harness(max_lag=1)
+    harness.publish()
+    _, updater, *connections = create_gateway(2000, harness)
+    run_seconds(harness, 9, [updater], connections, count=1)
+    updater.applied.clear()
+    run_seconds(harness, 48, [updater], connections, count=1)
+    assert 0 < sum(len(each.requests) for each in updater.applied) <= 100 * 48
+    assert all(each.grants[-1].wait_reason is WaitReason.OLD_VERSION for each in connections)
+    connections[0].send_demand(1, version=1)
+    assert connections[0].grants[-1].leases
