@@ -2,8 +2,7 @@
 
 from collections import Counter
 
-from rollex.exchange.cell import submissions
-from rollex.exchange.cell.scheduling import tasks
+from rollex.exchange.cell.scheduling import deliveries, tasks
 from tests.simulation.simulation import run_seed
 
 MIN_SEED_COUNT = 40
@@ -11,7 +10,7 @@ MAX_SEED_COUNT = 1000
 
 
 def test_seeds_pass_and_reach_a_late_reveal_on_a_faulty_problem(monkeypatch):
-    counts, record_win = Counter(), submissions._record_win
+    counts, record_win = Counter(), deliveries._record_win
 
     def count_and_record_win(state, sample):
         if tasks._is_problem_faulty(state, state.get_group(sample.task_id)):
@@ -19,7 +18,7 @@ def test_seeds_pass_and_reach_a_late_reveal_on_a_faulty_problem(monkeypatch):
             counts["takeover on a faulty problem"] += is_held
         record_win(state, sample)
 
-    monkeypatch.setattr(submissions, "_record_win", count_and_record_win)
+    monkeypatch.setattr(deliveries, "_record_win", count_and_record_win)
     for seed in range(MAX_SEED_COUNT):
         if seed >= MIN_SEED_COUNT and counts["takeover on a faulty problem"]:
             break

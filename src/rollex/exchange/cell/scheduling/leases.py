@@ -9,7 +9,7 @@ from rollex.exchange.cell.scheduling.placement import count_lengths, record_unfi
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.tasks import reopen_task
 from rollex.exchange.cell.scheduling.watches import notify_gateway
-from rollex.exchange.cell.state import CellState, increment_count
+from rollex.exchange.cell.state import CellState, Worker, increment_count
 from rollex.exchange.cell.verification.audits import advance_worker, remove_hold
 from rollex.exchange.cell.verification.checks import detach_rescore
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
@@ -35,13 +35,14 @@ def hold_lease(state: CellState, session: Session, sample: Sample) -> None:
         session.last_lease_id = sample.sample_id
 
 
-def detach_lease(state: CellState, sample: Sample) -> Session:
-    session = state.scheduling.sessions[sample.session_id]
+def detach_lease(state: CellState, worker: Worker, sample: Sample) -> Session:
+    scheduling = state.scheduling
+    session = scheduling.sessions[sample.session_id]
     if session.leases.pop(sample.sample_id):
-        state.scheduling.probation_lease_count -= 1
-    state.scheduling.shares[state.workers[sample.worker_id].account].lease_count -= 1
-    if sample.sample_id <= state.scheduling.late_cursor:
-        del state.scheduling.late_lease_ids[sample.sample_id]
+        scheduling.probation_lease_count -= 1
+    scheduling.shares[worker.account].lease_count -= 1
+    if sample.sample_id <= scheduling.late_cursor:
+        del scheduling.late_lease_ids[sample.sample_id]
     sample.session_id = 0
     return session
 
@@ -53,7 +54,8 @@ def lose_lease(
 
     The sample stays valid while its version is fresh, because the first reveal of a task wins.
     """
-    session, failure_weight = detach_lease(state, sample), 0.0
+    worker = state.workers[sample.worker_id]
+    session, failure_weight = detach_lease(state, worker, sample), 0.0
     elapsed_ms = state.time_ms - sample.leased_at_ms
     increment_count(state.totals.lost_lease_counts, loss.value)
     state.totals.lost_slot_ms += elapsed_ms
@@ -62,7 +64,7 @@ def lose_lease(
         notify_gateway(state.scheduling, session)
     elif is_charged and state.time_ms >= state.drain_end_ms:
         failure_weight = attribute_loss(state, sample, loss)
-        charge_failed_key(state, state.workers[sample.worker_id])
+        charge_failed_key(state, worker)
     if sample.repeated_sample_id is not None:
         end_volunteer_check(state, sample.repeated_sample_id)
         set_sample_state(state, sample, ABANDONED)

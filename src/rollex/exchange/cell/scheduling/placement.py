@@ -22,13 +22,6 @@ _MIN_WINDOW_SHARE = 1 / 16
 _LONG_WINDOW_SHARE = 1 / 4
 
 
-def record_duration(state: CellState, duration_ms: float) -> None:
-    """Outliers are clipped, so only those who deliver most samples can raise the mean much."""
-    mean_ms = state.scheduling.mean_sample_ms or duration_ms
-    deviation_ms = duration_ms - mean_ms if duration_ms < 2.0 * mean_ms else mean_ms
-    state.scheduling.mean_sample_ms = mean_ms + deviation_ms / _RANKED_COUNT
-
-
 def compute_pool_size(state: CellState) -> int:
     """Return how many groups to keep open for sessions to choose from; 0 means no placement."""
     window_ms = (state.settings.max_lag + 1) * state.scheduling.step_duration_ms

@@ -21,14 +21,10 @@ _NEWCOMER_SHARE_OF_GROUPS = 1 / 8
 # A machine of average speed has one to two times this many recent deliveries per lease.
 _LEASE_DURATIONS_PER_PERIOD = 4
 _MIN_PERIOD_MS = 1000
-# The weight of one account's period of deliveries in the mean duration of a lease.
-_ACCOUNT_WEIGHT = 1 / 16
 # More than one, so that an account cannot hoard exactly its share once it has exceeded it.
 _DELIVERIES_PER_RECLAIMED_LEASE = 2
 # Hoarding delays others for under a period, so repeating it costs them under 2%.
 _RESTRICTED_PERIOD_COUNT = 64
-# `fleet_supply_count` is halved at this many deliveries, or at two steps' if those are more.
-_MIN_SUPPLY_WINDOW = 256
 
 
 def get_share(state: CellState, worker: Worker) -> Share:
@@ -52,27 +48,6 @@ def advance_period(state: CellState) -> None:
         state.scheduling.share_period_started_at_ms = state.time_ms
         state.scheduling.fleet_delivery_count /= 2
         decay_share(state, state.scheduling.newcomer_share)
-
-
-def count_delivery(state: CellState, worker: Worker, lease_ms: float) -> None:
-    share = state.scheduling.shares[worker.account]
-    if share.period != state.scheduling.share_period:
-        decay_share(state, share)
-    share.delivery_count += 1.0
-    # Accounts have equal weight and outliers are clipped, so that one account cannot set the pace.
-    mean_ms = state.scheduling.mean_lease_ms or lease_ms
-    deviation_ms = lease_ms - mean_ms if lease_ms < 2.0 * mean_ms else mean_ms
-    state.scheduling.mean_lease_ms = mean_ms + _ACCOUNT_WEIGHT * deviation_ms / share.delivery_count
-    state.scheduling.fleet_delivery_count += 1.0
-    if worker.probation_remaining:
-        state.scheduling.newcomer_share.delivery_count += 1
-    share.supply_count = get_supply_count(state, share) + 1.0
-    share.supply_period, share.failed_group_count = state.scheduling.supply_period, 0
-    state.scheduling.fleet_supply_count += 1.0
-    count = state.scheduling.fleet_supply_count
-    if count >= _MIN_SUPPLY_WINDOW and count >= 2 * state.settings.min_batch_samples:
-        state.scheduling.fleet_supply_count /= 2
-        state.scheduling.supply_period += 1
 
 
 def get_supply_count(state: CellState, share: Share) -> float:

@@ -33,7 +33,6 @@ _OVERDUE_STEP_FACTOR = 1.5
 # until a task's sample is verified.
 _WINDOW_SAMPLE_DURATIONS, _TASK_SAMPLE_DURATIONS = 3, 1.5
 _MIN_STEP_MS = 100
-_SPEED_WEIGHT = 1 / 512
 
 
 def compute_task_limit(state: CellState) -> float:
@@ -80,18 +79,6 @@ def record_backlog(state: CellState) -> None:
     """Call after each seal."""
     backlog, step = count_backlog(state), state.batches.step
     step.min_backlog = backlog if step.min_backlog is None else min(backlog, step.min_backlog)
-
-
-def record_speed(state: CellState, session: Session) -> None:
-    """Call for each delivery. Outliers are clipped, so that a forger cannot set the mean."""
-    if session.lacks_tools:
-        # It cannot replace a slower session, so it must put none on standby.
-        return
-    mean = state.scheduling.mean_tokens_per_ms or session.tokens_per_ms
-    deviation = session.tokens_per_ms - mean
-    state.scheduling.mean_tokens_per_ms = mean + _SPEED_WEIGHT * (
-        deviation if deviation < mean else mean
-    )
 
 
 def is_on_standby(state: CellState, session: Session) -> bool:

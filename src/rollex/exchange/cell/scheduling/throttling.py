@@ -35,12 +35,11 @@ def record_session(worker: Worker, session: Session) -> None:
     worker.loss_weight = min(worker.loss_weight, weight)
 
 
-def record_delivery(state: CellState, worker: Worker) -> None:
-    state.scheduling.fleet_loss_rate -= state.scheduling.fleet_loss_rate / get_fleet_window(state)
-    worker.loss_rate -= worker.loss_weight * worker.loss_rate
-    if worker.throttle_level and is_reliable(worker):
+def relax_throttle(worker: Worker) -> None:
+    """Call for each delivery of a worker that is throttled."""
+    if is_reliable(worker):
         worker.throttle_level = worker.throttle_credit = 0
-    elif worker.throttle_level:
+    else:
         # Enough to lose each slot once. `record_session` derives the weight from the slot count.
         max_credit = _DELIVERIES_PER_LOSS * round(1 / worker.loss_weight / 4)
         worker.throttle_credit = min(worker.throttle_credit + 1, max_credit)
