@@ -149,7 +149,7 @@ PLANTED_BUGS = {
         bans._exclude_samples, "AbortAction.EXCLUDE", "AbortAction.RELEASE"
     ),
     "verify_despite_a_pending_audit": PlantedBug(
-        audits.advance_worker, "sample_id in verification.audits", "False"
+        audits.advance_workers, "sample_id in audits", "False"
     ),
     "run_a_resent_command_again": PlantedBug(ClientTable.find_result, "return result", "pass"),
     "run_a_call_that_has_ended": PlantedBug(
@@ -196,7 +196,7 @@ PLANTED_VOTING_BUGS = {
     "host_votes_twice": PlantedBug(
         votes._add_vote, "command.host not in list_voted_hosts(check.votes)", "True"
     ),
-    "first_score_is_the_reward": PlantedBug(votes.report_verdicts, "or is_alone:", "or True:"),
+    "first_score_is_the_reward": PlantedBug(votes._apply_rescores, "or is_alone)", "or True)"),
     "vote_holds_no_verified_sample": PlantedBug(
         audits.hold_suspected_samples, "is_verified and not is_prepared", "False"
     ),

@@ -21,7 +21,9 @@ EXCLUDED = SampleState.EXCLUDED
 EVALUATED = SampleState.EVALUATED
 # The interpreter specializes a list index only if it is a plain `int`.
 _LEASED_INDEX, _COMMITTED_INDEX, _ACKNOWLEDGED_INDEX = map(int, (LEASED, COMMITTED, ACKNOWLEDGED))
-_VERIFIED_INDEX, _CLAIMED_INDEX = int(VERIFIED), int(CLAIMED)
+
+# Some members of a group.
+GroupPart = tuple[Group, list[Sample]]
 
 _DISCARDED = {REJECTED, EXPIRED, EXCLUDED}
 # The transitions that lead toward CONSUMED are far more frequent, and have their own functions.
@@ -107,54 +109,67 @@ def mark_acknowledged(state: CellState, sample: Sample) -> None:
     sample.state, sample.reservations = ACKNOWLEDGED, ()
 
 
-def verify_sample(state: CellState, sample: Sample) -> None:
-    """Move `sample` from ACKNOWLEDGED, or back from CLAIMED, to VERIFIED.
+def verify_samples(state: CellState, samples: list[Sample]) -> None:
+    """Move `samples` from ACKNOWLEDGED, or back from CLAIMED, to VERIFIED.
 
     A held-out sample ends instead, so that no claim can reach it.
     """
-    group = state.get_group(sample.task_id)
-    set_name = group.held_out_set_name
-    # A ban in progress can unblock a sample, which it then excludes.
-    if set_name is not None and state.workers[sample.worker_id].ban_index is None:
-        _record_evaluation(state, sample, set_name)
-        finish_tasks(state, group, 1)
-        return
-    if sample.state is CLAIMED:
-        group.claimed_count -= 1
-        state.state_counts[_CLAIMED_INDEX] -= 1
-    else:
-        state.state_counts[_ACKNOWLEDGED_INDEX] -= 1
-    state.state_counts[_VERIFIED_INDEX] += 1
-    sample.state = VERIFIED
-    group.verified_ids.append(sample.sample_id)
-    is_still_waiting = 1 < len(group.verified_ids) < group.unfinished_count - group.claimed_count
-    if not is_still_waiting:
+    groups, group_size = state.scheduling.groups, state.settings.group_size
+    last_fresh_version = state.version - state.settings.max_lag
+    verified_count, claimed_count = len(samples), 0
+    for sample in samples:
+        group = groups[sample.task_id // group_size]
+        set_name = group.held_out_set_name
+        # A ban in progress can unblock a sample, which it then excludes.
+        if set_name is not None and state.workers[sample.worker_id].ban_index is None:
+            _record_evaluation(state, sample, set_name)
+            finish_tasks(state, group, 1)
+            verified_count -= 1
+            continue
+        if sample.state is CLAIMED:
+            group.claimed_count -= 1
+            claimed_count += 1
+        sample.state, verified_ids = VERIFIED, group.verified_ids
+        verified_ids.append(sample.sample_id)
+        if not 1 < len(verified_ids) < group.unfinished_count - group.claimed_count:
+            update_completeness(state, group)
+        if sample.version <= last_fresh_version:
+            state.batches.searched_page_indexes.pop(get_page_index(sample.sample_id), None)
+    _move_counts(state, CLAIMED, VERIFIED, claimed_count)
+    _move_counts(state, ACKNOWLEDGED, VERIFIED, verified_count - claimed_count)
+
+
+def claim_members(state: CellState, parts: list[GroupPart]) -> list[Sample]:
+    """Move the samples of `parts` from VERIFIED to CLAIMED, and return them."""
+    samples: list[Sample] = []
+    for group, members in parts:
+        if len(members) == len(group.verified_ids):
+            group.verified_ids.clear()
+        else:
+            for sample in members:
+                group.verified_ids.remove(sample.sample_id)
+        group.claimed_count += len(members)
         update_completeness(state, group)
-    if state.version - sample.version >= state.settings.max_lag:
-        state.batches.searched_page_indexes.pop(get_page_index(sample.sample_id), None)
-
-
-def claim_members(state: CellState, group: Group, samples: list[Sample]) -> None:
-    """Move `samples` of `group` from VERIFIED to CLAIMED."""
+        samples += members
     for sample in samples:
         sample.state = CLAIMED
-        group.verified_ids.remove(sample.sample_id)
     _move_counts(state, VERIFIED, CLAIMED, len(samples))
-    group.claimed_count += len(samples)
-    update_completeness(state, group)
+    return samples
 
 
-def consume_members(state: CellState, group: Group, samples: list[Sample]) -> None:
-    """Move `samples` of `group` from CLAIMED to CONSUMED, and finish their tasks.
+def consume_members(state: CellState, parts: list[GroupPart], samples: list[Sample]) -> None:
+    """Move `samples`, which `parts` has by group, from CLAIMED to CONSUMED, and finish their tasks.
 
     They are released later, when a checkpoint covers their step.
     """
+    step = state.version
     for sample in samples:
-        sample.state, sample.step = CONSUMED, state.version
+        sample.state, sample.step = CONSUMED, step
     _end_samples(state, samples)
     _move_counts(state, CLAIMED, CONSUMED, len(samples))
-    group.claimed_count -= len(samples)
-    finish_tasks(state, group, len(samples))
+    for group, members in parts:
+        group.claimed_count -= len(members)
+        finish_tasks(state, group, len(members))
 
 
 def _record_evaluation(state: CellState, sample: Sample, set_name: str) -> None:

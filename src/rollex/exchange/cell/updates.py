@@ -112,12 +112,9 @@ def get_run_position(state: CellState) -> RunPosition:
 def _assign_id_ranges(state: CellState, group_size: int) -> None:
     base_id = state.cell_index * SAMPLE_IDS_PER_CELL
     state.last_sample_id = state.scheduling.overdue_cursor = state.scheduling.late_cursor = base_id
-    state.retention.reduced_page_count = state.retention.bundled_page_count = get_page_index(
-        base_id + 1
-    )
-    state.scheduling.next_group_id = state.batches.first_flagged_group_id = -(
-        -base_id // group_size
-    )
+    page_index, group_id = get_page_index(base_id + 1), -(-base_id // group_size)
+    state.retention.reduced_page_count = state.retention.bundled_page_count = page_index
+    state.scheduling.next_group_id = state.batches.first_flagged_group_id = group_id
 
 
 def _apply_enrollment(state: CellState, enrollment: Enrollment) -> None:

@@ -3,7 +3,13 @@
 from collections.abc import Iterator
 from itertools import chain
 
-from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED, claim_members, verify_sample
+from rollex.exchange.cell.lifecycle import (
+    CLAIMED,
+    VERIFIED,
+    GroupPart,
+    claim_members,
+    verify_samples,
+)
 from rollex.exchange.cell.scheduling.admission import count_excess_waiting_samples
 from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.scheduling.tasks import iterate_waiting_groups
@@ -39,7 +45,7 @@ def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
             state.batches.step.awaited_count = max(
                 state.batches.step.awaited_count, command.min_count
             )
-        samples = reserve_samples(state, command)
+        samples = claim_members(state, _select_samples(state, command))
         state.batches.last_claims[command.rank] = (
             command.claim_index,
             [s.sample_id for s in samples],
@@ -51,21 +57,11 @@ def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
     return ClaimedSamples(describe_samples(state, samples), _count_samples(state, False))
 
 
-def reserve_samples(state: CellState, command: ClaimSamples) -> list[Sample]:
-    samples: list[Sample] = []
-    for group, members in _select_samples(state, command):
-        claim_members(state, group, members)
-        samples += members
-    return samples
-
-
 def release_claims(state: CellState) -> None:
     """Return every claimed sample to its group. No batch may be prepared."""
     state.batches.last_claims = {}
     if state.state_counts[CLAIMED]:
-        for sample in state.samples:
-            if sample.state is CLAIMED:
-                verify_sample(state, sample)
+        verify_samples(state, [sample for sample in state.samples if sample.state is CLAIMED])
 
 
 def list_claimed_samples(state: CellState, sample_ids: list[int]) -> list[Sample]:
@@ -116,8 +112,8 @@ def _count_ready_samples(state: CellState, allow_partial: bool) -> int:
     return state.batches.complete_sample_count + int(max(0, count_excess_waiting_samples(state)))
 
 
-def _select_samples(state: CellState, command: ClaimSamples) -> list[tuple[Group, list[Sample]]]:
-    selected: dict[int, tuple[Group, list[Sample]]] = {}
+def _select_samples(state: CellState, command: ClaimSamples) -> list[GroupPart]:
+    selected: dict[int, GroupPart] = {}
     selected_count, free_bytes = 0, command.max_bytes
     for group, is_optional in _iterate_candidate_groups(state, command.scope):
         if group.group_id in selected:

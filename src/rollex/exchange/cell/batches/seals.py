@@ -18,8 +18,9 @@ from rollex.exchange.cell.lifecycle import (
     CLAIMED,
     EXCLUDED,
     REJECTED,
+    GroupPart,
     consume_members,
-    verify_sample,
+    verify_samples,
 )
 from rollex.exchange.cell.retention.archive import release_consumed_samples
 from rollex.exchange.cell.scheduling.admission import count_excess_waiting_samples
@@ -108,7 +109,7 @@ def abort_batch(state: CellState, batch_id: BatchId) -> None:
         discard_unsealed_first_part(state, state.get_group(sample.task_id))
         match action:
             case AbortAction.RELEASE:
-                verify_sample(state, sample)
+                verify_samples(state, [sample])
             case AbortAction.AUDIT:
                 start_audit(state, sample, AuditKind.PROBATION)
             case AbortAction.EXCLUDE:
@@ -120,8 +121,7 @@ def release_samples(state: CellState, command: ReleaseSamples) -> None:
     check_epoch(state, command.epoch)
     if command.batch_id in state.batches.prepared_batches:
         abort_batch(state, command.batch_id)
-    for sample in list_claimed_samples(state, [*dict.fromkeys(command.sample_ids)]):
-        verify_sample(state, sample)
+    verify_samples(state, list_claimed_samples(state, [*dict.fromkeys(command.sample_ids)]))
 
 
 def get_batch(state: CellState, query: GetBatch) -> StoredBatch:
@@ -161,8 +161,7 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
             members = _withhold_contested_samples(state, group, members, request)
         baseline = compute_statistics(state, group, members)
         if is_split(group, baseline) and _can_wait(state, members, request):
-            for sample in members:
-                verify_sample(state, sample)
+            verify_samples(state, members)
         elif members:
             selected += members
             parts.append((group, members))
@@ -180,10 +179,11 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
 
 def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int]) -> None:
     samples = state.samples.find_all(sample_ids)
-    for group, members in _group_samples(state, samples):
+    parts = _group_samples(state, samples)
+    for group, members in parts:
         record_rewards(state, group, members, batch.statistics[group.group_id])
         record_signal(state, group, members, batch)
-        consume_members(state, group, members)
+    consume_members(state, parts, samples)
     _credit_samples(state, samples)
 
 
@@ -252,7 +252,7 @@ def _withhold_contested_samples(
     return [sample for sample in members if sample.state is CLAIMED]
 
 
-def _group_samples(state: CellState, samples: list[Sample]) -> list[tuple[Group, list[Sample]]]:
+def _group_samples(state: CellState, samples: list[Sample]) -> list[GroupPart]:
     group_size = state.settings.group_size
     members: dict[int, list[Sample]] = {}
     for sample in samples:

@@ -10,8 +10,9 @@ from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.tasks import reopen_task
 from rollex.exchange.cell.scheduling.watches import notify_gateway
 from rollex.exchange.cell.state import CellState, Worker, increment_count
-from rollex.exchange.cell.verification.audits import advance_worker, remove_hold
+from rollex.exchange.cell.verification.audits import advance_worker
 from rollex.exchange.cell.verification.checks import detach_rescore
+from rollex.exchange.cell.verification.holds import remove_hold
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.samples import Sample, SampleState
 

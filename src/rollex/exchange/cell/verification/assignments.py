@@ -5,12 +5,13 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.verification.audits import count_spare_audits, start_spare_audits
+from rollex.exchange.cell.verification.audits import start_spare_audits
 from rollex.exchange.cell.verification.checks import (
     CHECK_LIMITS_BY_EXIT_COUNT,
     FIRST_VOTE_KEYS,
     update_queue,
 )
+from rollex.exchange.cell.verification.holds import count_spare_audits
 from rollex.exchange.cell.verification.state import AuditKind, QueueKey, Verifier
 from rollex.exchange.cell.verification.voters import register_voters
 from rollex.exchange.cell.verification.votes import restart_votes

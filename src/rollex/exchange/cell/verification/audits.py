@@ -5,10 +5,9 @@ worker had acknowledged before it. The second condition stops a burst of forgeri
 one that is drawn.
 """
 
-import math
 import sys
-from itertools import islice, takewhile
-from operator import itemgetter
+from collections.abc import Iterable
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -18,7 +17,7 @@ from rollex.exchange.cell.lifecycle import (
     CLAIMED,
     VERIFIED,
     set_sample_state,
-    verify_sample,
+    verify_samples,
 )
 from rollex.exchange.cell.state import CellState, Worker, increment_count
 from rollex.exchange.cell.verification.checks import (
@@ -27,52 +26,65 @@ from rollex.exchange.cell.verification.checks import (
     enqueue_check,
     update_queue,
 )
+from rollex.exchange.cell.verification.holds import (
+    remove_expired_holds,
+    remove_hold,
+    select_spare_audits,
+)
 from rollex.exchange.cell.verification.state import AuditKind, Check, CheckId
 from rollex.exchange.cell.verification.trust import compute_audit_rate, earn_credit
+from rollex.protocol.operations import RevealSample
 from rollex.protocol.records import Account, Trust
 from rollex.protocol.samples import Sample
 
 # Bounds the burst of optional checks after a period in which none could run.
 _MAX_CREDIT = 256.0
-# A forgery pays only if it earns a reward.
-_REWARDED_RISK_FACTOR = 8.0
-# The fixed cost of one re-execution, in tokens.
-_AUDIT_OVERHEAD_TOKENS = 200
-_MIN_SPARE_CANDIDATES = 512
-# Passed audits beyond this many do not lower a worker's risk.
-_MAX_TRUSTED_AUDITS = 200
-_MAX_TRUST = math.sqrt(20 + _MAX_TRUSTED_AUDITS)
 _RESCORE_KEY = FIRST_VOTE_KEYS[0]
+_FLOOR, _PROBATION, _SPARE = AuditKind.FLOOR, AuditKind.PROBATION, AuditKind.SPARE
 
 
 def start_verification(
-    state: CellState,
-    worker: Worker,
-    sample: Sample,
-    claimed_score: float | None,
-    generation_digest: bytes | None,
+    state: CellState, acknowledged: list[tuple[Worker, Sample, RevealSample]]
 ) -> None:
-    """Queue the rescore of a newly acknowledged sample and make its audit draw."""
+    """Queue the rescores of newly acknowledged samples and make their audit draws."""
     verification, settings = state.verification, state.settings.verification
-    verification.audit_credit = _add_credit(verification.audit_credit, settings.max_audit_rate)
+    count, time_ms = len(acknowledged), state.time_ms
+    verification.audit_credit = _add_credit(
+        verification.audit_credit, count * settings.max_audit_rate
+    )
     if settings.checker_rate:
-        credit = _add_credit(verification.checker_credit, settings.checker_rate)
+        credit = _add_credit(verification.checker_credit, count * settings.checker_rate)
         verification.checker_credit = credit
-    sample_id = sample.sample_id
-    worker.unverified_ids.append(sample_id)
-    worker.samples_since_audit += 1
-    # Before the sample earns credit, which its audit puts at stake.
-    if (kind := _draw_audit(state, worker, sample)) is not None:
-        start_audit(state, sample, kind)
-    earn_credit(worker.trust, sample.token_count)
-    check = verification.rescores[sample_id] = Check(worker.worker_id, state.time_ms, claimed_score)
-    check.generation_digest = generation_digest
-    if worker.probation_remaining:
-        # A forger chooses how long scoring takes, but not how long a re-execution takes.
-        worker.deferred_rescore_ids.append(sample_id)
-        _queue_deferred_rescores(state, worker)
-    else:
-        enqueue_check(state, False, sample_id, check, _RESCORE_KEY)
+    floor, scale = settings.min_audit_rate, settings.probation_count
+    rescores, queued_ids = verification.rescores, []
+    draws = state.draw_uniforms(b"audit", [each[1].sample_id for each in acknowledged])
+    for (worker, sample, reveal), draw in zip(acknowledged, draws, strict=True):
+        sample_id, trust = sample.sample_id, worker.trust
+        worker.unverified_ids.append(sample_id)
+        worker.samples_since_audit += 1
+        # Before the sample earns credit, which its audit puts at stake.
+        if draw < floor:
+            start_audit(state, sample, _FLOOR)
+        elif (
+            draw < compute_audit_rate(trust, scale, sample.token_count)
+            if scale
+            else worker.probation_remaining
+        ):
+            start_audit(state, sample, _PROBATION)
+        earn_credit(trust, sample.token_count)
+        check = rescores[sample_id] = Check(
+            sample.worker_id, time_ms, reveal.claimed_score, None, draw, reveal.generation_digest
+        )
+        if worker.probation_remaining:
+            # A forger chooses how long scoring takes, but not how long a re-execution takes.
+            worker.deferred_rescore_ids.append(sample_id)
+            _queue_deferred_rescores(state, worker)
+        else:
+            check.queue_key = _RESCORE_KEY
+            queued_ids.append(sample_id)
+    if queued_ids:
+        queue = verification.queues[False].setdefault(_RESCORE_KEY, {})
+        queue |= dict.fromkeys(queued_ids, time_ms)
 
 
 def start_audit(
@@ -103,7 +115,7 @@ def start_audit(
     worker.samples_since_audit = 0
     if accuser is not None:
         increment_count(verification.accusation_counts, accuser)
-    if kind is not AuditKind.PROBATION:
+    if kind is not _PROBATION:
         verification.audit_credit = _add_credit(verification.audit_credit, -1)
 
 
@@ -170,100 +182,45 @@ def hold_suspected_samples(state: CellState, samples: list[Sample]) -> None:
 
 
 def advance_worker(state: CellState, worker: Worker) -> None:
-    """Mark the worker's samples verified, in order, up to the first with a pending check."""
-    if worker.deferred_rescore_ids:
-        _queue_deferred_rescores(state, worker)
-    verification = state.verification
-    if worker.worker_id in verification.suspicions:
-        return
-    unverified_ids = worker.unverified_ids
-    released_count = 0
-    for sample_id in unverified_ids:
-        if (
-            sample_id in verification.audits
-            or sample_id in verification.hold_deadlines
-            or sample_id in verification.volunteer_checks
-        ):
-            break
-        sample = state.samples.get(sample_id)
-        if sample is not None and sample.state is ACKNOWLEDGED:
-            if sample.reward is None:
+    advance_workers(state, [worker])
+
+
+def advance_workers(state: CellState, workers: Iterable[Worker]) -> None:
+    """Mark each worker's samples verified, in order, up to the first with a pending check."""
+    verification, get_sample = state.verification, state.samples.get
+    audits, holds = verification.audits, verification.hold_deadlines
+    suspicions, volunteer_checks = verification.suspicions, verification.volunteer_checks
+    released = []
+    for worker in workers:
+        if worker.deferred_rescore_ids:
+            _queue_deferred_rescores(state, worker)
+        if suspicions and worker.worker_id in suspicions:
+            continue
+        unverified_ids, released_count = worker.unverified_ids, 0
+        for sample_id in unverified_ids:
+            if sample_id in audits or sample_id in holds or sample_id in volunteer_checks:
                 break
-            verify_sample(state, sample)
-        released_count += 1
-    if released_count:
-        del unverified_ids[:released_count]
-
-
-def hold_for_spare_capacity(
-    state: CellState, worker: Worker, sample: Sample, rescore: Check
-) -> bool:
-    """Give idle verifiers and checkers a chance at a rescored sample; return whether it is held."""
-    settings = state.settings.verification
-    has_checkers = settings.has_volunteer_checks
-    has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
-    if (
-        not has_optional_checks
-        or sample.is_reexecuted
-        or sample.sample_id in state.verification.audits
-    ):
-        return False
-    # A forger can choose to be late, so even a sample that may expire in its audit is held.
-    state.verification.hold_deadlines[sample.sample_id] = state.time_ms + int(
-        settings.audit_hold_s * 1000
-    )
-    state.verification.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
-    if has_checkers:
-        state.verification.checkable_ids[sample.sample_id] = rescore.generation_digest
-    return True
-
-
-def remove_hold(state: CellState, sample_id: int) -> None:
-    if state.verification.hold_deadlines.pop(sample_id, None) is not None:
-        del state.verification.hold_risks[sample_id]
-        if state.verification.checkable_ids:
-            state.verification.checkable_ids.pop(sample_id, None)
+            sample = get_sample(sample_id)
+            if sample is not None and sample.state is ACKNOWLEDGED:
+                if sample.reward is None:
+                    break
+                released.append(sample)
+            released_count += 1
+        if released_count:
+            del unverified_ids[:released_count]
+    verify_samples(state, released)
 
 
 def expire_holds(state: CellState, limit: int) -> bool:
     """End up to `limit` holds that are due, and return whether the limit was reached."""
-    expired_ids, time_ms = [], state.time_ms
-    for sample_id, deadline_ms in islice(state.verification.hold_deadlines.items(), limit):
-        if deadline_ms > time_ms:
-            break
-        expired_ids.append(sample_id)
-    for sample in state.samples.find_all(expired_ids):
-        remove_hold(state, sample.sample_id)
-        advance_worker(state, state.workers[sample.worker_id])
-    return len(expired_ids) == limit
-
-
-def count_spare_audits(state: CellState) -> int:
-    return max(0, min(len(state.verification.hold_risks), int(state.verification.audit_credit)))
+    samples, workers = state.samples.find_all(remove_expired_holds(state, limit)), state.workers
+    advance_workers(state, [workers[sample.worker_id] for sample in samples])
+    return len(samples) == limit
 
 
 def start_spare_audits(state: CellState, count: int) -> None:
-    count = min(count, count_spare_audits(state))
-    if count <= 0:
-        return
-    # Ranks the holds that end next; the others come to the front later.
-    candidates = islice(
-        state.verification.hold_risks.items(), max(_MIN_SPARE_CANDIDATES, 8 * count)
-    )
-    for sample_id, _ in sorted(candidates, key=itemgetter(1), reverse=True)[:count]:
-        start_audit(state, state.samples[sample_id], AuditKind.SPARE)
-
-
-def _draw_audit(state: CellState, worker: Worker, sample: Sample) -> AuditKind | None:
-    settings = state.settings.verification
-    if settings.probation_count:
-        rate = compute_audit_rate(worker.trust, settings.probation_count, sample.token_count)
-    else:
-        rate = 1.0 if worker.probation_remaining else 0.0
-    draw = state.draw_uniform(b"audit", sample.sample_id)
-    if draw < settings.min_audit_rate:
-        return AuditKind.FLOOR
-    return AuditKind.PROBATION if draw < rate else None
+    for sample in state.samples.find_all(select_spare_audits(state, count)):
+        start_audit(state, sample, _SPARE)
 
 
 def _queue_deferred_rescores(state: CellState, worker: Worker) -> None:
@@ -282,17 +239,3 @@ def _add_credit(credit: float, amount: float) -> float:
     if credit > _MAX_CREDIT:
         return _MAX_CREDIT
     return credit if credit > -_MAX_CREDIT else -_MAX_CREDIT
-
-
-def _estimate_risk(state: CellState, worker: Worker, sample: Sample) -> float:
-    """Rank a sample by forgeries found per unit of verifier time.
-
-    The secret random factor keeps a worker from predicting its rank.
-    """
-    passed_count = worker.passed_audit_count
-    trust = math.sqrt(20 + passed_count) if passed_count < _MAX_TRUSTED_AUDITS else _MAX_TRUST
-    risk = (1 + worker.samples_since_audit) / trust
-    if sample.reward is not None and sample.reward > 0:
-        risk *= _REWARDED_RISK_FACTOR
-    cost = sample.token_count + _AUDIT_OVERHEAD_TOKENS
-    return risk / cost / (0.05 + state.draw_uniform(b"risk", sample.sample_id))

@@ -16,6 +16,9 @@ _MAX_DELAYED_WORKERS = 128
 _MIN_LONG_AUDIT_MS = 500
 _LONG_AUDIT_TO_LATENCY_RATIO = 4
 _LATENCY_SMOOTHING = 1 / 16
+# A scan may visit every pending check, so their number sets the time until the next one.
+_CHECKS_PER_SCAN_INTERVAL_MS = 16
+_MAX_SCAN_INTERVAL_MS = 1_000
 _STALL_TIMEOUT_MS = 60_000
 # How long `rollex run new` waits for one running check.
 _MIN_DRAIN_TIMEOUT_MS = 600_000
@@ -34,8 +37,14 @@ def record_audit_latency(state: CellState, latency_ms: int) -> None:
 
 
 def update_delays(state: CellState) -> None:
-    state.verification.is_behind = _has_backlog(state, True) or _has_backlog(state, False)
+    verification = state.verification
+    if state.time_ms < verification.next_delay_scan_ms:
+        return
+    verification.is_behind = _has_backlog(state, True) or _has_backlog(state, False)
     _update_delayed_workers(state)
+    check_count = len(verification.rescores) + len(verification.audits)
+    interval_ms = min(check_count // _CHECKS_PER_SCAN_INTERVAL_MS, _MAX_SCAN_INTERVAL_MS)
+    verification.next_delay_scan_ms = state.time_ms + interval_ms
 
 
 def describe_pool(state: CellState, is_audit: bool) -> PoolStatus:

@@ -7,13 +7,14 @@ from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, EXPIRED, REJECTED
 from rollex.exchange.cell.scheduling.leases import discard_sample
 from rollex.exchange.cell.scheduling.throttling import record_loss
-from rollex.exchange.cell.state import CellState, increment_count
+from rollex.exchange.cell.state import CellState, Worker, increment_count
 from rollex.exchange.cell.verification.audits import (
     advance_worker,
-    hold_for_spare_capacity,
+    advance_workers,
     start_probation,
 )
 from rollex.exchange.cell.verification.checks import get_check_sample, remove_check
+from rollex.exchange.cell.verification.holds import add_holds
 from rollex.exchange.cell.verification.state import Check, Vote
 from rollex.exchange.cell.verification.trust import deduct_credit_at_stake
 from rollex.exchange.cell.verification.voters import record_disagreements
@@ -35,23 +36,35 @@ def find_unsealed_sample(state: CellState, sample_id: int) -> Sample | None:
     return sample if is_open else None
 
 
-def pass_rescore(state: CellState, sample_id: int, check: Check, vote: Verdict | Vote) -> None:
-    remove_check(state, False, sample_id)
-    worker = state.workers[check.worker_id]
-    if (sample := find_unsealed_sample(state, sample_id)) is not None:
-        is_first_score, sample.reward = sample.reward is None, vote.reward
-        sample.score_status_code = SCORE_STATUS_CODES.get(vote.detail, 0)
-        sample.encoded_components = vote.encoded_components
-        if is_first_score:
-            increment_count(state.totals.score_status_counts, vote.detail)
+def pass_rescores(state: CellState, passed: list[tuple[int, Check, Verdict | Vote]]) -> None:
+    """Record the scores of rescores that the caller has removed, and verify what they release."""
+    workers, get_sample = state.workers, state.samples.get
+    scored, released, statuses = [], [], []
+    for sample_id, check, vote in passed:
+        worker, sample = workers[check.worker_id], get_sample(sample_id)
+        if sample is not None and sample.state is not ACKNOWLEDGED:
+            sample = find_unsealed_sample(state, sample_id)
+        if sample is None or sample.reward is not None or check.is_suspected:
+            released.append(worker)
+        if sample is None:
+            continue
+        if sample.reward is None:
+            statuses.append(vote.detail)
+            scored.append((worker, sample, check))
             if worker.enrollment_source:
                 refund_working_key(state, worker)
-            if hold_for_spare_capacity(state, worker, sample, check) and not check.is_suspected:
-                return
-    advance_worker(state, worker)
+        sample.reward, sample.encoded_components = vote.reward, vote.encoded_components
+        sample.score_status_code = SCORE_STATUS_CODES.get(vote.detail, 0)
+    for status in dict.fromkeys(statuses):
+        increment_count(state.totals.score_status_counts, status, statuses.count(status))
+    add_holds(state, scored)
+    holds = state.verification.hold_deadlines
+    released += [worker for worker, sample, _ in scored if sample.sample_id not in holds]
+    advance_workers(state, released)
 
 
-def pass_audit(state: CellState, sample_id: int, check: Check) -> None:
+def pass_audit(state: CellState, sample_id: int, check: Check) -> Worker:
+    """The caller advances the worker that this returns."""
     remove_check(state, True, sample_id)
     worker = state.workers[check.worker_id]
     worker.passed_audit_count += 1
@@ -60,7 +73,7 @@ def pass_audit(state: CellState, sample_id: int, check: Check) -> None:
     state.totals.reexecuted_count += 1
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
         sample.is_reexecuted = True
-    advance_worker(state, worker)
+    return worker
 
 
 def can_ban(state: CellState, worker_id: int, sample_id: int) -> bool:

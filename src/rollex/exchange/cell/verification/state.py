@@ -61,6 +61,9 @@ class Check(Struct, array_like=True, gc=False):
     claim: float | None
     # None while a verifier has a lease on it, or while it is in `Worker.deferred_rescore_ids`.
     queue_key: QueueKey | None = None
+    # Of a rescore: its sample's secret draw, and the digest of `RevealSample`.
+    audit_draw: float = 0.5
+    generation_digest: bytes | None = None
     # A copy, which pins the payload, so that the check can outlive the sample. Otherwise a forger
     # could reveal so late that every drawn sample expires unchecked. A rescore gets one as needed.
     sample: Sample | None = None
@@ -75,8 +78,6 @@ class Check(Struct, array_like=True, gc=False):
     accuser: str | None = None
     # The run ID that the worker signed, if a restore has since changed it.
     earlier_run_id: bytes | None = None
-    # Of a rescore: that of `RevealSample`.
-    generation_digest: bytes | None = None
 
 
 class CheckId(NamedTuple):
@@ -152,6 +153,8 @@ class VerificationState(Struct):
     # Rescored samples that wait for spare capacity: their deadlines and their risks.
     hold_deadlines: dict[int, int] = {}
     hold_risks: dict[int, float] = {}
+    # How many more samples are held because of recent spare audits.
+    hold_credit: int = 0
     # Those of them that a volunteer may still repeat, with the digests of their generations.
     checkable_ids: dict[int, bytes | None] = {}
     audit_credit: float = 0.0
@@ -166,11 +169,13 @@ class VerificationState(Struct):
     audit_latency_ms: float = 0.0
     # The share of that average which is measured. The rest is its initial value, 0.
     audit_latency_weight: float = 0.0
-    # As of the last tick: whether a backlog stops admission, the workers with a long check, and the
+    # As of the last scan: whether a backlog stops admission, the workers with a long check, and the
     # tasks of the groups that those hold.
     is_behind: bool = False
     delayed_worker_ids: dict[int, None] = {}
     delayed_task_count: int = 0
+    # A scan that has visited many checks delays the next one.
+    next_delay_scan_ms: int = 0
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores

@@ -7,7 +7,11 @@ from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.batches.baselines import build_scorer_key, list_set_stops
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification import outcomes
-from rollex.exchange.cell.verification.audits import start_requested_audit, suspect_worker
+from rollex.exchange.cell.verification.audits import (
+    advance_workers,
+    start_requested_audit,
+    suspect_worker,
+)
 from rollex.exchange.cell.verification.checks import (
     copy_sample,
     get_check_sample,
@@ -35,6 +39,7 @@ from rollex.protocol.records import UndecidedCause
 from rollex.protocol.samples import Sample
 
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
+_SPARE = AuditKind.SPARE
 
 
 def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
@@ -50,43 +55,16 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     own_assignments = [Assignments(), Assignments()]
     if (verifier := verification.verifiers.get(command.verifier_id)) and verifier.host == host:
         verifier.last_seen_ms, own_assignments = state.time_ms, verifier.assignments
-    may_confirm, is_alone = (
-        host != verification.excluded_host,
-        verification.count_voters(False) == 1,
-    )
     verdicts, voter = command.verdicts, verification.voters[host]
     if not (voter.can_vote(False) and voter.can_vote(True)):
         # The quorum of the other kind does not count this host, so its one vote could decide.
         verdicts = [verdict for verdict in verdicts if voter.can_vote(verdict.is_audit)]
-    for verdict in verdicts:
-        sample_id, is_audit = verdict.sample_id, verdict.is_audit
-        assignments = own_assignments[is_audit]
-        assignments.renewed_at_ms.pop(sample_id, None)
-        assigned_at_ms = assignments.assigned_at_ms.pop(sample_id, None)
-        assignments.is_failing = is_error = verdict.outcome is _ERROR
-        if not is_error:
-            assignments.last_progress_ms = state.time_ms
-        elif assigned_at_ms is None:
-            continue
-        check = (verification.audits if is_audit else verification.rescores).get(sample_id)
-        if check is None:
-            if verdict.outcome is _FAIL:
-                _apply_late_failure(state, command, verdict)
-            continue
-        if verdict.needs_audit and (sample := outcomes.find_unsealed_sample(state, sample_id)):
-            start_requested_audit(state, sample)
-        is_timed = is_audit and verdict.outcome is _PASS and check.kind is not AuditKind.SPARE
-        if is_timed and assigned_at_ms is not None:
-            record_audit_latency(state, state.time_ms - assigned_at_ms)
-        # Nearly every check ends here, as `decide_check` would end it.
-        if verdict.outcome is _PASS and may_confirm and not (check.votes or check.is_suspected):
-            if is_audit:
-                outcomes.pass_audit(state, sample_id, check)
-                continue
-            if verdict.reward == check.claim or is_alone:
-                outcomes.pass_rescore(state, sample_id, check, verdict)
-                continue
-        _add_vote(state, command, verdict, check)
+    # Only a first result counts, so the order matters only within a kind.
+    if audits := [verdict for verdict in verdicts if verdict.is_audit]:
+        _apply_audits(state, command, own_assignments[True], audits)
+    if len(audits) < len(verdicts):
+        rescores = [verdict for verdict in verdicts if not verdict.is_audit]
+        _apply_rescores(state, command, own_assignments[False], rescores)
     if command.is_exiting and verifier is not None:
         remove_verifier(state, command.verifier_id, has_crashed=False)
 
@@ -125,6 +103,87 @@ def restart_votes(state: CellState) -> None:
             if check.votes:
                 check.votes = ()
                 _continue_check(state, is_audit, sample_id, check)
+
+
+def _apply_rescores(
+    state: CellState, command: ReportVerdicts, assignments: Assignments, verdicts: list[Verdict]
+) -> None:
+    """A first vote that confirms the claim passes its check, as `decide_check` would decide."""
+    verification = state.verification
+    checks, is_alone = verification.rescores, verification.count_voters(False) == 1
+    may_confirm = command.host != verification.excluded_host
+    passed: list[tuple[int, Check, Verdict | Vote]] = []
+    for verdict in _end_assignments(state, assignments, verdicts):
+        sample_id = verdict.sample_id
+        if verdict.needs_audit:
+            _request_audit(state, verdict)
+        check = checks.get(sample_id)
+        if (
+            check is not None
+            and verdict.outcome is _PASS
+            and may_confirm
+            and not (check.votes or check.is_suspected)
+            and (verdict.reward == check.claim or is_alone)
+        ):
+            remove_check(state, False, sample_id)
+            passed.append((sample_id, check, verdict))
+        else:
+            # First, since this vote may depend on them.
+            outcomes.pass_rescores(state, passed)
+            passed.clear()
+            _apply_verdict(state, command, verdict)
+    outcomes.pass_rescores(state, passed)
+
+
+def _apply_audits(
+    state: CellState, command: ReportVerdicts, assignments: Assignments, verdicts: list[Verdict]
+) -> None:
+    checks, workers = state.verification.audits, []
+    may_confirm = command.host != state.verification.excluded_host
+    times_ms = {each.sample_id: assignments.assigned_at_ms.get(each.sample_id) for each in verdicts}
+    for verdict in _end_assignments(state, assignments, verdicts):
+        sample_id = verdict.sample_id
+        if (check := checks.get(sample_id)) is not None and verdict.outcome is _PASS:
+            if check.kind is not _SPARE and (assigned_at_ms := times_ms[sample_id]) is not None:
+                record_audit_latency(state, state.time_ms - assigned_at_ms)
+            if may_confirm and not (check.votes or check.is_suspected):
+                workers.append(outcomes.pass_audit(state, sample_id, check))
+                continue
+        _apply_verdict(state, command, verdict)
+    advance_workers(state, workers)
+
+
+def _end_assignments(
+    state: CellState, assignments: Assignments, verdicts: list[Verdict]
+) -> list[Verdict]:
+    """Return `verdicts` without the errors in checks that the verifier does not hold."""
+    renewed_at_ms, assigned_at_ms, counted = (
+        assignments.renewed_at_ms,
+        assignments.assigned_at_ms,
+        [],
+    )
+    for verdict in verdicts:
+        renewed_at_ms.pop(verdict.sample_id, None)
+        if assigned_at_ms.pop(verdict.sample_id, None) is not None or verdict.outcome is not _ERROR:
+            counted.append(verdict)
+    assignments.is_failing = verdicts[-1].outcome is _ERROR
+    if any(verdict.outcome is not _ERROR for verdict in verdicts):
+        assignments.last_progress_ms = state.time_ms
+    return counted
+
+
+def _request_audit(state: CellState, verdict: Verdict) -> None:
+    sample = outcomes.find_unsealed_sample(state, verdict.sample_id)
+    if sample is not None and verdict.sample_id in state.verification.rescores:
+        start_requested_audit(state, sample)
+
+
+def _apply_verdict(state: CellState, command: ReportVerdicts, verdict: Verdict) -> None:
+    check = state.verification.get_checks(verdict.is_audit).get(verdict.sample_id)
+    if check is not None:
+        _add_vote(state, command, verdict, check)
+    elif verdict.outcome is _FAIL:
+        _apply_late_failure(state, command, verdict)
 
 
 def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check: Check) -> None:
@@ -167,9 +226,10 @@ def _apply_votes(
         if decision.outcome is _FAIL:
             _fail_check(state, is_audit, sample_id, check, decision.detail, audit_limit)
         elif is_audit:
-            outcomes.pass_audit(state, sample_id, check)
+            advance_workers(state, [outcomes.pass_audit(state, sample_id, check)])
         else:
-            outcomes.pass_rescore(state, sample_id, check, decision)
+            remove_check(state, False, sample_id)
+            outcomes.pass_rescores(state, [(sample_id, check, decision)])
     else:
         _continue_check(state, is_audit, sample_id, check)
 
