@@ -1,6 +1,8 @@
 """What rollex's child processes share: their cores, message framing, and exit with the parent."""
 
+import contextlib
 import ctypes
+import math
 import os
 import signal
 import struct
@@ -8,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
@@ -16,15 +19,31 @@ import psutil
 FRAME_HEADER = struct.Struct("<Q")
 PARENT_POLL_INTERVAL_S = 0.5
 _PR_SET_PDEATHSIG = 1
+_OWN_CGROUP_PATH = Path("/proc/self/cgroup")
+_CGROUP_ROOT = Path("/sys/fs/cgroup")
 _encoder = msgspec.msgpack.Encoder()
 
 
 def count_usable_cores() -> int:
-    """Return the number of cores that this process's CPU affinity allows."""
+    """Return the number of cores that this process's CPU affinity and cgroup quotas allow."""
     # macOS has no affinity.
     if sys.platform == "darwin":
         return os.cpu_count() or 1
-    return len(psutil.Process().cpu_affinity())
+    return min([len(psutil.Process().cpu_affinity()), *_list_cpu_quotas()])
+
+
+def _list_cpu_quotas() -> list[int]:
+    """Return the `cpu.max` of this process's cgroup (version 2) and its ancestors, in cores."""
+    quotas = []
+    with contextlib.suppress(OSError):
+        own_path = Path(_OWN_CGROUP_PATH.read_text().rpartition("0::/")[2].strip())
+        for path in (own_path, *own_path.parents):
+            with contextlib.suppress(OSError, ValueError):
+                quota_us, period_us = map(
+                    int, (_CGROUP_ROOT / path / "cpu.max").read_text().split()
+                )
+                quotas.append(math.ceil(quota_us / period_us))
+    return quotas
 
 
 def encode_frame(message: object) -> bytearray:

@@ -1,7 +1,8 @@
-"""The volunteer's commands: run a worker, and pause, resume or inspect a running one."""
+"""The volunteer's commands: run a worker, control a running one, and start it at login."""
 
+import inspect
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 from platformdirs import user_data_path
@@ -117,12 +118,73 @@ def run_worker(
         # `--data-dir` means the same before and after the subcommand.
         context.default_map = {context.invoked_subcommand: {"data_directory": data_directory}}
         return
-    from rollex.worker.settings import Settings
     from rollex.worker.volunteer import run_volunteer
 
-    values = {key: context.params[key] for key in Settings.__struct_fields__}
-    flags = {key: value for key, value in values.items() if value is not None}
-    run_volunteer(data_directory, invite, flags, resets_settings=reset_settings)
+    run_volunteer(
+        data_directory, invite, _collect_flags(context.params), resets_settings=reset_settings
+    )
+
+
+def _collect_flags(parameters: dict[str, Any]) -> dict[str, object]:
+    from rollex.worker.settings import Settings
+
+    values = {key: parameters[key] for key in Settings.__struct_fields__}
+    return {key: value for key, value in values.items() if value is not None}
+
+
+def change_worker_settings(
+    context: typer.Context,
+    data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY,
+    unset: Annotated[
+        list[str] | None,
+        typer.Option(metavar="FLAG", help="Restore a default, as in --unset hours. Repeatable."),
+    ] = None,
+    **_flags: Any,
+) -> None:
+    """Change limits, also while the worker runs. Without flags, show them."""
+    from rollex.worker.settings import change_settings, format_flags
+
+    # A flag means the same before and after the subcommand.
+    flags = _collect_flags((context.parent or context).params) | _collect_flags(context.params)
+    print(format_flags(change_settings(data_directory, flags, unset or [])) or "the defaults")
+
+
+def _add_setting_options(command: Any) -> None:
+    """Replace the `**` parameter of `command` by the options of `run_worker` that are settings."""
+    *parameters, _ = inspect.signature(command).parameters.values()
+    for name, parameter in inspect.signature(run_worker).parameters.items():
+        if name not in ("context", "invite", "data_directory", "reset_settings"):
+            parameters.append(parameter)
+            command.__annotations__[name] = parameter.annotation
+    command.__signature__ = inspect.Signature(parameters)
+
+
+_add_setting_options(change_worker_settings)
+
+
+def stop_worker(data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:
+    """Return the current leases and exit. With autostart, the worker is back at the next login."""
+    from rollex.worker import control
+
+    was_running = control.stop_worker(data_directory)
+    print(f"{'stopped the worker' if was_running else 'no worker is running'} in {data_directory}")
+
+
+def set_autostart(
+    data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY,
+    is_off: Annotated[bool, typer.Option("--off", help="Undo it, and stop the worker.")] = False,
+) -> None:
+    """Run the worker in the background, now and after each login. Join with an invite first."""
+    from rollex.worker import autostart, supervisor
+
+    is_default = data_directory.resolve() == DEFAULT_WORKER_DIRECTORY.resolve()
+    if is_off:
+        was_on = autostart.disable_autostart(data_directory, is_default_directory=is_default)
+        print(f"autostart {'is now' if was_on else 'was already'} off for {data_directory}")
+        return
+    location = autostart.enable_autostart(data_directory, is_default_directory=is_default)
+    print("The worker runs in the background, now and after each login. --off undoes this.")
+    print_table([], [("service", location), ("log", data_directory / supervisor.LOG_FILE_NAME)])
 
 
 def pause_worker(data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:

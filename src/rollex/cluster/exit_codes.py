@@ -6,7 +6,13 @@ from collections.abc import Iterator
 from enum import IntEnum
 
 from rollex.plugins import PluginError, PluginProcessError
-from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
+from rollex.protocol.errors import (
+    ConfigError,
+    Reason,
+    RefusedError,
+    RollexError,
+    UpgradeRequiredError,
+)
 
 
 class ExitCode(IntEnum):
@@ -28,6 +34,8 @@ _EXIT_CODES_BY_REASON = {
 
 
 def get_exit_code(error: RollexError) -> ExitCode:
+    if isinstance(error, UpgradeRequiredError):
+        return ExitCode.REFUSED
     if isinstance(error, ConfigError | PluginError) and not isinstance(error, PluginProcessError):
         return ExitCode.INVALID_CONFIGURATION
     if isinstance(error, RefusedError):

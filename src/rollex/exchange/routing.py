@@ -12,7 +12,7 @@ from rollex.exchange.cell.scheduling import demands, sessions
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.cell.verification import assignments, votes
 from rollex.exchange.root import batches as root_batches
-from rollex.exchange.root import cells, evidence, invites, learner
+from rollex.exchange.root import cells, evidence, invites, learner, releases
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.protocol import commands, operations, queries
@@ -150,6 +150,7 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     commands.CreateInvite: invites.create_invite,
     commands.RevokeInvite: invites.revoke_invite,
     commands.ResumeInvites: invites.resume_invites,
+    commands.SetReleases: releases.set_releases,
     queries.GetStepPhase: root_batches.get_step_phase,
     queries.ListBatches: root_batches.list_batches,
     queries.GetEvidenceRoute: evidence.get_evidence_route,

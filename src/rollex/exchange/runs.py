@@ -136,6 +136,7 @@ def end_run(state: State, command: EndRun) -> None:
         state.root = RootState(
             revision=root.revision,
             invites=root.invites,
+            releases=root.releases,
             is_restored=root.is_restored,
             are_invites_suspended=root.are_invites_suspended,
             remote_cells=root.remote_cells,

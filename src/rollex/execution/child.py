@@ -163,8 +163,10 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
 
 
 def main() -> None:
-    # A terminal sends Ctrl-C to the whole process group; the parent decides what it means.
+    # A terminal sends these to the whole process group; the parent decides what they mean.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    if sys.platform != "win32":
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
     exit_with_parent(int(sys.argv[1]))
     requests, replies = _take_standard_streams()
     try:

@@ -94,6 +94,8 @@ class ChildProcess:
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits, **_NO_KERNEL_DOWNLOADS},
+                # Windows ends the processes of a console that closes, the newest first.
+                creationflags=getattr(subprocess, "CREATE_NO_WINDOW", 0),
             )
         except OSError as error:
             raise PluginProcessError(f"cannot start a child process: {error}") from error

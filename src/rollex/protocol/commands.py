@@ -39,6 +39,7 @@ from rollex.protocol.records import (
     RestartPoint,
     Run,
 )
+from rollex.protocol.releases import PackageUrl, Release, ReleaseNotice
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.roles import Role
 from rollex.protocol.run import ProblemSet, Weight
@@ -610,6 +611,16 @@ class ResumeInvites(Command[int]):
     result_type = int
 
     invite_ids: Annotated[list[Digest], _BatchLimit]
+
+
+class SetReleases(Command[ReleaseNotice]):
+    """It outlasts the run. With no `minimum`, the previous one stays."""
+
+    result_type = ReleaseNotice
+
+    recommended: Release
+    package_url: PackageUrl
+    minimum: Release | None = None
 
 
 class RetireVoter(Command[None]):

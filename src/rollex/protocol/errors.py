@@ -82,3 +82,7 @@ class HardwareFaultError(RollexError):
 
 class CorruptDataError(RollexError):
     """Stored or downloaded bytes fail their checksum or do not parse."""
+
+
+class UpgradeRequiredError(RefusedError):
+    """The run needs a later release of the worker."""

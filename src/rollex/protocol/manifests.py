@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from rollex.protocol.limits import Digest
+from rollex.protocol.releases import ReleaseNotice
 
 # Bounds the versions for which a file is kept, and so the manifest, if weights hardly change.
 _MAX_STEPS_PER_SNAPSHOT = 8192
@@ -58,6 +59,7 @@ class Manifest(Struct, frozen=True):
     context_version_count: int = 0
     # The files of problems that follow `RunDescription.problems`. It only grows.
     added_problems: tuple[StoredFile, ...] = ()
+    releases: ReleaseNotice | None = None
 
     @property
     def min_context_version(self) -> int:

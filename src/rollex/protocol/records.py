@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from rollex.protocol.limits import Digest, Natural
 from rollex.protocol.manifests import Artifact, Manifest, StoredFile
+from rollex.protocol.releases import ReleaseNotice
 from rollex.protocol.run import (
     INITIAL_SET_NAME,
     AddedProblems,
@@ -25,6 +26,7 @@ class RunHeader(Struct, frozen=True):
     document_name: ClassVar[str] = "RunDescription"
 
     min_release: str = ""
+    releases: ReleaseNotice | None = None
 
 
 class RunDescription(Struct, frozen=True):
@@ -46,6 +48,8 @@ class RunDescription(Struct, frozen=True):
     min_release: str = ""
     # One spec for each tool that the problems name. A worker can run all of them or none.
     tools: tuple[PluginSpec, ...] = ()
+    # Only in the signed copy: that of the newest manifest, which a worker gets only after `Hello`.
+    releases: ReleaseNotice | None = None
 
     def list_files(self) -> list[StoredFile]:
         return [file for file in (self.problems, self.policy_file) if file is not None]

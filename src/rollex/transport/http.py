@@ -5,20 +5,17 @@ import os
 from collections.abc import AsyncIterator
 from http import HTTPStatus
 from ssl import SSLContext
-from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
 from aiohttp import web
-from yarl import URL
 
-from rollex.protocol.errors import UnavailableError
 from rollex.protocol.messages import PROTOCOL_VERSION
 from rollex.transport.listeners import create_listeners
+from rollex.transport.proxies import INVALID_URL_DETAIL
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 60.0
 _SHUTDOWN_TIMEOUT_S = 0.1
-_INVALID_URL = "the gateway or proxy URL is invalid; percent-encode any / ? # or @ in a password"
 
 
 @contextlib.asynccontextmanager
@@ -52,18 +49,6 @@ async def serve_http(
         yield int(runner.addresses[0][1])
 
 
-def find_proxy(url: str) -> URL | None:
-    """Return the proxy that the environment names for `url`, if any."""
-    try:
-        parsed = URL(url)
-        proxy = getproxies().get(parsed.scheme)
-        if not proxy or proxy_bypass(parsed.host_port_subcomponent or ""):
-            return None
-        return URL(proxy if "://" in proxy else f"http://{proxy}")
-    except ValueError:
-        raise UnavailableError(_INVALID_URL) from None
-
-
 def describe_connection_error(error: Exception) -> str:
     """Name the layer that failed: the proxy, DNS, TCP, TLS, HTTP or the protocol version.
 
@@ -90,7 +75,7 @@ def describe_connection_error(error: Exception) -> str:
         case aiohttp.ClientConnectorError():
             return f"TCP: cannot reach {error.host}:{error.port} ({_describe_os_error(error)})"
         case aiohttp.NonHttpUrlClientError() | ValueError():
-            return _INVALID_URL
+            return INVALID_URL_DETAIL
         case _:
             return f"HTTP: {type(error).__name__}: {' '.join(str(error).split())[:200]}"
 

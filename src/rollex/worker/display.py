@@ -46,6 +46,8 @@ def list_status_fields(status: Status) -> list[tuple[str, str]]:
         text = "{token_count:,} tokens in {sample_count:,} samples".format_map(credit)
         fields.append(("Credit", text + (f", rank {credit['rank']:,}" if credit["rank"] else "")))
     fields += [("Warning", warning) for warning in status.warnings]
+    if status.upgrade is not None:
+        fields.append(("Upgrade", status.upgrade))
     if status.gateway_url is not None:
         fields.append(("Gateway", status.gateway_url))
     if status.newest_version is not None:
@@ -78,7 +80,7 @@ def _describe_downloads(status: Status) -> str:
 def render_status(status: Status) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_column(style="bold", no_wrap=True)
-    table.add_column()
+    table.add_column(overflow="fold")
     for label, value in list_status_fields(status):
         table.add_row(label, Text(value))
     return table

@@ -18,7 +18,7 @@ from rollex.plugins import load_entry_point
 from rollex.protocol.errors import RollexError
 from rollex.protocol.messages import PROTOCOL_VERSION, Ping, Pong
 from rollex.protocol.records import RunDescription
-from rollex.transport.http import find_proxy
+from rollex.transport.proxies import describe_route
 from rollex.worker.channel import receive_message
 from rollex.worker.core import run_self_test
 from rollex.worker.directory import read_policy_file
@@ -30,6 +30,7 @@ from rollex.worker.settings import Settings, resolve_settings
 from rollex.worker.slots import count_slots
 from rollex.worker.status import describe_engine
 from rollex.worker.trust import OperatorTrust
+from rollex.worker.upgrades import describe_recommendation
 
 GATEWAY_TIMEOUT_S = 10.0
 
@@ -63,6 +64,8 @@ async def diagnose_worker(directory: Path, invite_text: str | None) -> AsyncIter
     for finding, _ in results:
         yield finding
     if description := next((result for _, result in results if result is not None), None):
+        if recommendation := describe_recommendation(description.releases):
+            yield Finding("release", True, recommendation)
         async for finding in _check_plugins(directory, description):
             yield finding
 
@@ -93,8 +96,7 @@ async def _check_gateway(
 ) -> tuple[Finding, RunDescription | None]:
     route = url
     try:
-        if proxy := find_proxy(url):
-            route += f" through the proxy {proxy.with_user(None)}"
+        route = describe_route(url)
         handshake = await connect_gateway(link, url, trust, GATEWAY_TIMEOUT_S)
         connection, run = handshake.connection, handshake.run
         try:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import filelock
 from rollex.protocol.errors import RollexError
 
 LOCK_FILE_NAME = "worker.lock"
+_WINDOWS_RENAME_RETRY_COUNT = 20
 
 
 def replace_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
@@ -20,7 +22,7 @@ def replace_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
         if is_durable:
             file.flush()
             os.fsync(file.fileno())
-    temporary_path.replace(path)
+    _rename_file(temporary_path, path)
     # Windows cannot open a directory.
     if is_durable and os.name == "posix":
         descriptor = os.open(path.parent, os.O_RDONLY)
@@ -30,10 +32,21 @@ def replace_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
             os.close(descriptor)
 
 
+def _rename_file(source: Path, destination: Path) -> None:
+    """On Windows a reader of `destination`, such as a virus scanner, blocks its replacement."""
+    for _ in range(_WINDOWS_RENAME_RETRY_COUNT if os.name == "nt" else 0):
+        with contextlib.suppress(PermissionError):
+            source.replace(destination)
+            return
+        time.sleep(0.05)
+    source.replace(destination)
+
+
 @contextlib.contextmanager
 def lock_data_directory(directory: Path) -> Iterator[None]:
     """Create `directory` and keep other workers out of it."""
-    lock = filelock.FileLock(directory / LOCK_FILE_NAME, blocking=False)
+    # The wait outlasts `is_data_directory_locked` in another process.
+    lock = filelock.FileLock(directory / LOCK_FILE_NAME, timeout=0.2)
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock.acquire()
@@ -49,8 +62,8 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
         lock.release()
 
 
-def is_data_directory_locked(directory: Path) -> bool:
-    path = directory / LOCK_FILE_NAME
+def is_data_directory_locked(directory: Path, lock_name: str = LOCK_FILE_NAME) -> bool:
+    path = directory / lock_name
     if not path.exists():
         return False
     try:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import re
 import time
 from typing import NamedTuple, TypeVar
 
@@ -16,12 +15,11 @@ from rollex.protocol.run import get_release
 from rollex.worker.channel import receive_message
 from rollex.worker.link import Connection, Link, RetryAfterError, UntrustedCertificateError
 from rollex.worker.trust import OperatorTrust
+from rollex.worker.upgrades import check_release, create_upgrade_error
 
 T = TypeVar("T")
 
-_FATAL_REASONS = frozenset(
-    {Reason.BANNED, Reason.INVALID_INVITE, Reason.SELF_TEST_FAILED, Reason.UNSUPPORTED_FORMAT}
-)
+_FATAL_REASONS = frozenset({Reason.BANNED, Reason.INVALID_INVITE})
 _run_decoder = msgspec.msgpack.Decoder(RunDescription)
 
 
@@ -67,6 +65,12 @@ def expect_message(message: GatewayMessage, message_type: type[T]) -> T:
 
 
 def convert_refusal(refusal: Refusal) -> Exception:
+    """A gateway's text is unsigned, so it is never shown as advice on what to install."""
+    if refusal.reason is Reason.UNSUPPORTED_FORMAT:
+        return create_upgrade_error(f"the gateway refuses rollex {get_release()}", None)
+    if refusal.reason is Reason.SELF_TEST_FAILED:
+        detail = "the gateway refuses this machine's fingerprint; it is not banned"
+        return RefusedError(refusal.reason, detail)
     if refusal.reason in _FATAL_REASONS:
         return RefusedError(refusal.reason, refusal.detail)
     return RetryAfterError(f"{refusal.reason}: {refusal.detail}", refusal.retry_after_s)
@@ -74,18 +78,12 @@ def convert_refusal(refusal: Refusal) -> Exception:
 
 def _decode_run(header: RunHeader, body: bytes) -> RunDescription:
     """The operator has signed `body`, so only a later release can have made it unreadable."""
-    release, min_release = get_release(), header.min_release
+    check_release(header.releases, header.min_release)
     try:
-        if _parse_release(release) >= _parse_release(min_release):
-            return decode_message(_run_decoder, body)
-        detail = f"this run needs rollex {min_release[:20]!r} or later, and this is {release}"
+        return decode_message(_run_decoder, body)
     except RefusedError as error:
-        detail = f"rollex {release} cannot read this run's description ({error.detail})"
-    raise RefusedError(Reason.UNSUPPORTED_FORMAT, f"{detail}; upgrade rollex")
-
-
-def _parse_release(release: str) -> list[int]:
-    return [int(number) for number in re.findall(r"[0-9]{1,9}", release)[:3]]
+        problem = f"rollex {get_release()} cannot read this run's description ({error.detail})"
+        raise create_upgrade_error(problem, header.releases) from None
 
 
 async def _open_connection(link: Link, gateway_url: str, trust: OperatorTrust) -> Connection:

@@ -61,12 +61,16 @@ class PausePolicy:
     ) -> None:
         self.downloads = MonthlyDownloads(directory, meter or DownloadMeter())
         self._pause_path = directory / PAUSE_FILE_NAME
+        self._is_on_battery = False
+        self._own_cpu_s = 0.0
+        self.set_settings(settings)
+
+    def set_settings(self, settings: Settings) -> None:
+        """Do not call it during `find_pause_reason`."""
         self._settings = settings
         self._working_minutes = parse_hours(settings.hours or "0-24")
-        self._is_on_battery = False
         self._owner_busy_until = 0.0
         self._measured_at: float | None = None
-        self._own_cpu_s = 0.0
 
     def find_pause_reason(self) -> str | None:
         """Blocks while it measures the machine."""

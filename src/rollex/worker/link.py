@@ -12,7 +12,8 @@ import aiohttp
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.messages import SESSION_PATH
-from rollex.transport.http import describe_connection_error, find_proxy
+from rollex.transport.http import describe_connection_error
+from rollex.transport.proxies import find_proxy
 from rollex.worker.upload_pacer import UploadPacer
 
 # Bounds a manifest, which is the largest message from a gateway.
@@ -56,7 +57,7 @@ class UntrustedCertificateError(UnavailableError):
 
 
 class WebSocketLink:
-    """Honours `HTTPS_PROXY`, `HTTP_PROXY` and `NO_PROXY`. Construct it on the event loop.
+    """Uses the proxy of `find_proxy`. Construct it on the event loop.
 
     A `connector` replaces the default one, and with it `ssl_context`.
     """

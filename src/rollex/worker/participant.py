@@ -37,6 +37,7 @@ from rollex.worker.slots import count_slots
 from rollex.worker.submission import build_submission
 from rollex.worker.submitter import Submitter
 from rollex.worker.trust import OperatorTrust
+from rollex.worker.upgrades import check_release
 from rollex.worker.upload_pacer import UploadPacer
 from rollex.worker.weights import WeightFollower
 
@@ -253,6 +254,7 @@ class Participant:
             self._has_new_problems.set()
         newest_version = self._manifest.version if self._manifest else self._highest_version
         if manifest.version >= newest_version:
+            check_release(manifest.releases)
             self._manifest = manifest
             self._has_new_manifest.set()
 

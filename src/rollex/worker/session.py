@@ -13,7 +13,7 @@ from importlib import metadata
 from msgspec import msgpack
 from nacl.signing import SigningKey
 
-from rollex.protocol.errors import Reason, UnavailableError
+from rollex.protocol.errors import Reason, UnavailableError, UpgradeRequiredError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import (
     TOOLS_CAPABILITY,
@@ -240,11 +240,24 @@ class Session:
             elif isinstance(message, GatewayList):
                 self._policy.handle_gateway_list(time.monotonic(), message.urls)
                 self._handover.run_actions()
-            participant.handle_message(message)
+            try:
+                participant.handle_message(message)
+            except UpgradeRequiredError:
+                participant.stop_leases()
+                await self._end_session(channel)
+                raise
             if isinstance(message, Refusal) and (
                 message.sample_id is None or message.reason is Reason.BANNED
             ):
                 raise convert_refusal(message)
+
+    async def _end_session(self, channel: Channel) -> None:
+        """Return the leases from within `_serve_channel`. The gateway then closes the channel."""
+        channel.send(Goodbye())
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            async with asyncio.timeout(GOODBYE_TIMEOUT_S):
+                while True:
+                    await channel.receive()
 
     def _report_reachability(self, is_reachable: bool) -> None:
         if not (is_reachable and self._is_ledger_reachable):

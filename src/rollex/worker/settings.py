@@ -1,9 +1,10 @@
 """A volunteer's settings. Each is a flag of `rollex worker`, and is kept for later starts."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
+import filelock
 import msgspec
 from msgspec import Meta, Struct, field
 
@@ -17,6 +18,10 @@ from rollex.worker.files import replace_file
 from rollex.worker.hours import parse_hours
 
 SETTINGS_FILE_NAME = "settings.json"
+# A change of any other setting replaces the engine and the session.
+IN_PLACE_SETTINGS = frozenset(
+    {"hours", "max_owner_load", "max_download_mbit_s", "max_download_gb_per_month"}
+)
 _RESET_ADVICE = "pass --reset-settings, with every limit that should hold"
 
 # What the programs of the worker, one engine and one scorer take, apart from the engine's arrays.
@@ -87,7 +92,7 @@ class _SettingsFile(Struct):
 
 
 def resolve_settings(
-    directory: Path, flags: Mapping[str, object], *, is_reset: bool
+    directory: Path, flags: Mapping[str, object], *, is_reset: bool, unset: Collection[str] = ()
 ) -> tuple[Settings, dict[str, object]]:
     """Add `flags` to the stored ones, unless `is_reset`. Return the settings and all the flags."""
     path = directory / SETTINGS_FILE_NAME
@@ -95,7 +100,7 @@ def resolve_settings(
     try:
         if path.exists() and not is_reset:
             stored = msgspec.json.decode(path.read_text("utf-8-sig"), type=_SettingsFile)
-            all_flags = stored.flags | all_flags
+            all_flags = {k: v for k, v in stored.flags.items() if k not in unset} | all_flags
         settings = msgspec.convert(all_flags, Settings)
     except (OSError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # Running with the defaults would lift the volunteer's limits.
@@ -111,6 +116,28 @@ def save_flags(directory: Path, flags: dict[str, object]) -> None:
     # A start with no new flags must work on a full disk.
     if not path.exists() or path.read_bytes() != data:
         replace_file(path, data)
+
+
+def change_settings(
+    directory: Path, flags: Mapping[str, object], unset_flags: Collection[str]
+) -> Settings:
+    """Store `flags`, and restore the defaults of `unset_flags`. A running worker follows."""
+    unset = {flag.lstrip("-").removeprefix("no-").replace("-", "_") for flag in unset_flags}
+    if unknown := unset - {*Settings.__struct_fields__}:
+        raise ConfigError(f"--unset names {min(unknown)!r}; expected a flag such as max-memory-mb")
+    if not (directory / SETTINGS_FILE_NAME).exists():
+        raise ConfigError(f"no worker has run in {directory}; pass the flags to `rollex worker`")
+    with filelock.FileLock(directory / "settings.lock"):
+        settings, all_flags = resolve_settings(directory, flags, is_reset=False, unset=unset)
+        save_flags(directory, all_flags)
+    return settings
+
+
+def read_stored_settings(directory: Path) -> Settings | None:
+    """Return None if the file is missing, which must not lift a running worker's limits."""
+    if not (directory / SETTINGS_FILE_NAME).exists():
+        return None
+    return resolve_settings(directory, {}, is_reset=False)[0]
 
 
 def format_flags(settings: Settings) -> str:

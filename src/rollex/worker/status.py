@@ -14,11 +14,13 @@ from rollex.protocol.errors import Reason
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.messages import Credit, Refusal, WaitReason, Welcome
 from rollex.protocol.records import RunDescription
+from rollex.protocol.releases import ReleaseNotice
 from rollex.protocol.samples import Lease
 from rollex.worker.download_estimate import DownloadEstimate
 from rollex.worker.events import IdleReason, LeaseEnd, Observer
 from rollex.worker.settings import Settings
 from rollex.worker.submission import Submission
+from rollex.worker.upgrades import describe_recommendation
 
 RATE_WINDOW_S = 60.0
 # One kind of problem is logged at most this often.
@@ -74,6 +76,8 @@ class Status(Struct):
     worker_id: int | None = None
     credit: dict[str, int | None] | None = None
     warnings: list[str] = []
+    # The release that the operator recommends, and the command that installs it.
+    upgrade: str | None = None
     task_name: str | None = None
     engine: str | None = None
     newest_version: int | None = None
@@ -113,6 +117,8 @@ class StatusTracker(Observer):
         self._active_at = time.monotonic()
         self._accepted_history = deque([(self._active_at, 0)])
         self._estimate = DownloadEstimate()
+        self._releases: ReleaseNotice | None = None
+        self._is_restarting = False
         self._logged_at: dict[str, float] = {}
 
     def get_status(self) -> Status:
@@ -143,8 +149,11 @@ class StatusTracker(Observer):
         self._status.engine = description
         logger.info("engine: %s", description)
 
+    def mark_restarting(self) -> None:
+        self._is_restarting = True
+
     def mark_stopped(self) -> None:
-        self._pause_reason = None
+        self._pause_reason, self._is_restarting = None, False
         self._wait_reason, self._offline_activity = None, "stopped"
 
     def on_run_described(self, description: RunDescription) -> None:
@@ -198,6 +207,11 @@ class StatusTracker(Observer):
 
     def on_manifest(self, manifest: Manifest) -> None:
         self._estimate.record_manifest(manifest)
+        if manifest.releases != self._releases:
+            self._releases = manifest.releases
+            self._status.upgrade = describe_recommendation(manifest.releases)
+            if self._status.upgrade is not None:
+                logger.warning("%s", self._status.upgrade)
         if self._status.newest_version is None:
             logger.info(
                 "the model is a download of %s, and each version adds a delta; "
@@ -212,7 +226,7 @@ class StatusTracker(Observer):
 
     def on_waiting(self, reason: IdleReason | WaitReason | None) -> None:
         self._wait_reason = reason
-        if reason in (IdleReason.STOPPING, IdleReason.FAILING):
+        if reason in (IdleReason.STOPPING, IdleReason.FAILING) and not self._is_restarting:
             logger.info("%s", _WAIT_DESCRIPTIONS[reason])
 
     def on_generation_started(self, leases: Sequence[Lease]) -> None:
@@ -251,6 +265,8 @@ class StatusTracker(Observer):
 
     def _describe_activity(self) -> str:
         reason = self._wait_reason
+        if self._is_restarting:
+            return "finishing the current samples before the new settings apply"
         if reason is IdleReason.STOPPING:
             return _WAIT_DESCRIPTIONS[reason]
         if self._pause_reason is not None:

@@ -5,33 +5,32 @@ import contextlib
 import gc
 import logging
 import math
-import signal
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from types import FrameType
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from nacl.signing import SigningKey
 from rich.console import Console
 
 from rollex.execution.generation import EngineFaultError, ProcessGenerationRunner
 from rollex.execution.interface import Failure, GenerationRunner
 from rollex.plugins import PluginError, PolicyUnavailableError
-from rollex.protocol.errors import ConfigError
+from rollex.protocol.errors import ConfigError, UnavailableError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import RunDescription
 from rollex.runtime import run_event_loop, run_with_restarts
 from rollex.transport.backoff import Backoff
+from rollex.transport.proxies import describe_route, has_proxy
 from rollex.weights.cache.storage import DiskStorage
 from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.weights.swarm.network import PeerNetwork
 from rollex.weights.swarm.transport import HttpTransport
 from rollex.worker.consent import ask_for_consent, is_interactive
-from rollex.worker.control import publish_status
+from rollex.worker.control import publish_status, record_exit_error
 from rollex.worker.core import RunChangedError, Worker
 from rollex.worker.directory import DirectoryDisk
 from rollex.worker.display import configure_logging, show_status
@@ -47,14 +46,18 @@ from rollex.worker.link import WebSocketLink
 from rollex.worker.options import WorkerOptions
 from rollex.worker.quota import MonthlyQuota
 from rollex.worker.settings import (
+    IN_PLACE_SETTINGS,
     SETTINGS_FILE_NAME,
     Settings,
     format_flags,
+    read_stored_settings,
     resolve_settings,
     save_flags,
 )
+from rollex.worker.signals import handle_signals
 from rollex.worker.slots import count_slots
 from rollex.worker.status import StatusTracker, describe_engine
+from rollex.worker.supervisor import STOP_FILE_NAME
 from rollex.worker.trust import OperatorTrust
 from rollex.worker.weights import FollowerOptions, WeightFollower
 
@@ -68,6 +71,9 @@ MIN_RESTART_DELAY_S = 1.0
 MAX_RESTART_DELAY_S = 60.0
 # A `Worker` that ran for this long resets the restart delay.
 STABLE_RUN_DURATION_S = 300.0
+# Returned leases count toward throttling, so running samples get this long before new settings.
+SETTINGS_DRAIN_TIMEOUT_S = 60.0
+_CONSENT_SETTINGS = frozenset({"run_code", "peers", "serve_weights"})
 CODE_NOTICE = (
     "this run scores samples by running model-generated code on this machine, in a sandbox "
     "without network or file access; pass --no-run-code to leave scoring to the operator"
@@ -142,7 +148,7 @@ def run_volunteer(
     *,
     resets_settings: bool = False,
 ) -> None:
-    """Work until a signal. The first SIGINT drains; a second one, or SIGTERM, stops at once.
+    """Work until a signal. The first SIGINT drains; any other signal stops at once.
 
     `flags` are fields of `Settings`. With no `invite_text`, that of the last start is used.
     """
@@ -150,7 +156,7 @@ def run_volunteer(
     configure_logging(console)
     settings, all_flags = resolve_settings(directory, flags, is_reset=resets_settings)
     invite = resolve_invite(directory, invite_text)
-    with lock_data_directory(directory):
+    with lock_data_directory(directory), record_exit_error(directory):
         is_first_join = resets_settings or not (directory / SETTINGS_FILE_NAME).exists()
         is_undecided = settings.peers and "serve_weights" not in all_flags
         if is_first_join and is_undecided and is_interactive():
@@ -159,6 +165,7 @@ def run_volunteer(
         save_flags(directory, all_flags)
         if flags_text := format_flags(settings):
             logger.info("settings, which later starts keep: %s", flags_text)
+        _log_proxy_use(invite, settings)
         if not settings.dedicated:
             lower_priority()
         identity, is_new = open_identity(directory, invite)
@@ -170,6 +177,17 @@ def run_volunteer(
         key = identity.signing_key
         volunteer = _Volunteer(directory, settings, invite, key, start_runner, console)
         run_event_loop(volunteer.run())
+
+
+def _log_proxy_use(invite: InviteCode, settings: Settings) -> None:
+    if not has_proxy():
+        return
+    for url in invite.gateway_urls:
+        # Each attempt to connect reports an unusable proxy.
+        with contextlib.suppress(UnavailableError):
+            logger.info("connecting to %s", describe_route(url))
+    if settings.peers:
+        logger.info("a proxy is configured, so no weights are exchanged with other volunteers")
 
 
 def _stop_worker_after_failure(worker: Worker, task: asyncio.Task[None]) -> None:
@@ -188,7 +206,10 @@ class _Volunteer:
         console: Console,
     ) -> None:
         self._directory = directory
-        self._settings = settings
+        # The current `Worker` has `_settings`, which `_reduce_memory` may have lowered.
+        self._settings = self._stored_settings = settings
+        self._settings_error = ""
+        self._restart_timer: asyncio.TimerHandle | None = None
         self._runner: GenerationRunner | None = None
         self._is_threaded = False
         self._worker: Worker | None = None
@@ -201,36 +222,47 @@ class _Volunteer:
         self._console = console
         self._trust = OperatorTrust(invite, DirectoryDisk(directory))
         self._ssl_context = self._trust.create_ssl_context()
-        max_disk_bytes = settings.max_disk_mb * 10**6
-        self._outbox_bytes = max(
+
+    @property
+    def _outbox_bytes(self) -> int:
+        max_disk_bytes = self._settings.max_disk_mb * 10**6
+        return max(
             min(WorkerOptions().max_outbox_bytes, int(OUTBOX_DISK_SHARE * max_disk_bytes)),
             int(MIN_OUTBOX_DISK_SHARE * max_disk_bytes),
         )
 
     async def run(self) -> None:
-        link = WebSocketLink(self._ssl_context, self._settings.max_upload_bytes_per_s)
-        try:
-            # psutil measures CPU use since the previous call of the same thread.
-            with _handle_signals(self._request_exit), ThreadPoolExecutor(1) as pause_executor:
-                await self._run_workers(link, pause_executor)
-        finally:
-            self._pause_policy.downloads.update_count()
-            self._pause_policy.downloads.save_count()
-            await link.close()
+        # psutil measures CPU use since the previous call of the same thread.
+        with handle_signals(self._request_exit), ThreadPoolExecutor(1) as pause_executor:
+            stop_task = asyncio.create_task(self._watch_stop_file())
+            try:
+                await self._run_workers(pause_executor)
+            finally:
+                stop_task.cancel()
+                pause_executor.shutdown()
+                self._pause_policy.downloads.update_count()
+                self._pause_policy.downloads.save_count()
+
+    async def _watch_stop_file(self) -> None:
+        while not (self._directory / STOP_FILE_NAME).exists():
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+        self._request_exit(should_drain=False)
 
     def _request_exit(self, should_drain: bool) -> None:
         self._exit_requested.set()
         if self._worker is not None:
             (self._worker.drain if should_drain else self._worker.stop)()
 
-    async def _run_workers(self, link: WebSocketLink, pause_executor: ThreadPoolExecutor) -> None:
-        """Replace the `Worker` after a run change, a fault or a memory overrun, until a signal."""
+    async def _run_workers(self, pause_executor: ThreadPoolExecutor) -> None:
+        """Replace the `Worker` after a change of run or settings, a fault or a memory overrun."""
         backoff = Backoff(MIN_RESTART_DELAY_S, MAX_RESTART_DELAY_S)
         while not self._exit_requested.is_set():
             started_at, delay_s = time.monotonic(), 0.0
+            link = WebSocketLink(self._ssl_context, self._settings.max_upload_bytes_per_s)
             try:
                 await self._run_worker(link, pause_executor)
-                return
+                if self._restart_timer is None:
+                    return
             except (RunChangedError, EngineFaultError) as error:
                 logger.info("restarting: %s", error)
                 if time.monotonic() - started_at >= STABLE_RUN_DURATION_S:
@@ -238,6 +270,11 @@ class _Volunteer:
                 delay_s = backoff.draw_delay()
             except _MemoryLimitError as error:
                 self._reduce_memory(error)
+            finally:
+                await link.close()
+            if self._restart_timer is not None:
+                self._restart_timer.cancel()
+                self._restart_timer, self._settings = None, self._stored_settings
             self._worker = self._runner = None
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay_s):
@@ -299,14 +336,42 @@ class _Volunteer:
         loop = asyncio.get_running_loop()
         while True:
             try:
+                self._follow_settings(worker, tracker)
                 reason = await loop.run_in_executor(executor, self._pause_policy.find_pause_reason)
             except Exception as error:
                 reason = f"the check of the owner's limits failed: {error!r}"
-            tracker.set_downloads(self._pause_policy.downloads.byte_count, self._settings)
+            tracker.set_downloads(self._pause_policy.downloads.byte_count, self._stored_settings)
             tracker.set_pause_reason(reason)
             worker.set_paused(reason is not None)
             self._download_meter.set_paused(reason is not None)
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+
+    def _follow_settings(self, worker: Worker, tracker: StatusTracker) -> None:
+        """Apply a change of the settings file. While it is unusable, the current settings stay."""
+        try:
+            settings, self._settings_error = read_stored_settings(self._directory), ""
+        except ConfigError as error:
+            if str(error) != self._settings_error:
+                logger.warning("keeping the current settings: %s", error)
+            self._settings_error = str(error)
+            return
+        if settings is None or settings == self._stored_settings:
+            return
+        previous, self._stored_settings = asdict(self._stored_settings), settings
+        changed_names = {key for key, value in asdict(settings).items() if value != previous[key]}
+        logger.info("new settings: %s", format_flags(settings) or "the defaults")
+        self._pause_policy.set_settings(settings)
+        self._download_meter.max_bytes_per_s = settings.max_download_bytes_per_s or math.inf
+        if "dedicated" in changed_names and not settings.dedicated:
+            lower_priority()
+        if changed_names - IN_PLACE_SETTINGS and self._restart_timer is None:
+            loop = asyncio.get_running_loop()
+            self._restart_timer = loop.call_later(SETTINGS_DRAIN_TIMEOUT_S, worker.stop)
+            tracker.mark_restarting()
+            worker.drain()
+        # A withdrawn consent does not wait for the running samples.
+        if any(not getattr(settings, name) for name in changed_names & _CONSENT_SETTINGS):
+            worker.stop()
 
     async def _enforce_memory_limit(self, worker: Worker) -> None:
         while limit_mb := self._settings.max_memory_mb:
@@ -366,26 +431,3 @@ class _Volunteer:
             ssl=self._ssl_context,
             quota=MonthlyQuota(self._directory, max_gb * 10**9) if max_gb else None,
         )
-
-
-@contextlib.contextmanager
-def _handle_signals(request_exit: Callable[[bool], None]) -> Iterator[None]:
-    """Uses `signal.signal`, because event loops have no signal handlers on Windows."""
-    loop = asyncio.get_running_loop()
-    is_draining = False
-
-    def handle_signal(signal_number: int, frame: FrameType | None) -> None:
-        nonlocal is_draining
-        should_drain = signal_number == signal.SIGINT and not is_draining
-        is_draining = True
-        loop.call_soon_threadsafe(request_exit, should_drain)
-
-    previous = {
-        signal_number: signal.signal(signal_number, handle_signal)
-        for signal_number in (signal.SIGINT, signal.SIGTERM)
-    }
-    try:
-        yield
-    finally:
-        for signal_number, handler in previous.items():
-            signal.signal(signal_number, handler)

@@ -108,6 +108,34 @@ async def test_no_proxy_is_honoured(cluster, proxy, monkeypatch):
     assert not proxy.requests
 
 
+async def test_all_proxy_is_used(cluster, proxy, monkeypatch):
+    monkeypatch.setenv("ALL_PROXY", os.environ["HTTPS_PROXY"])
+    monkeypatch.delenv("HTTPS_PROXY")
+    await submit_sample_over_tls(cluster)
+    assert len(proxy.requests) >= 2
+
+
+@pytest.mark.parametrize("variable", ["ALL_PROXY", "HTTPS_PROXY", "SOCKS_PROXY"])
+async def test_socks_proxy_is_never_bypassed(cluster, variable, tmp_path, monkeypatch):
+    monkeypatch.setenv(variable, f"socks5h://user:secret@{LOOPBACK}:1")
+    [failure] = await list_failures(tmp_path, cluster.invite)
+    assert f"{variable} or the system's settings name a SOCKS proxy" in failure
+    transport = HttpTransport()
+    # It also turns off the exchange with peers.
+    assert transport.has_proxy
+    with pytest.raises(UnavailableError, match="SOCKS"):
+        await anext(transport.stream_body(cluster.urls[0], "", next(iter(Priority))))
+    await transport.close()
+    monkeypatch.setenv("NO_PROXY", LOOPBACK)
+    assert await list_failures(tmp_path, cluster.invite) == []
+
+
+async def test_doctor_says_why_a_proxy_does_not_apply(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("HTTP_PROXY", f"http://{LOOPBACK}:1")
+    details = [each.detail async for each in diagnose_worker(tmp_path, cluster.invite_text)]
+    assert any("directly, since neither HTTPS_PROXY nor ALL_PROXY" in each for each in details)
+
+
 async def test_doctor_names_the_proxy(cluster, proxy, tmp_path):
     proxy.status = 407
     [failure] = await list_failures(tmp_path, cluster.invite)

@@ -22,6 +22,7 @@ from rollex.protocol.records import (
     RestartPoint,
     Run,
 )
+from rollex.protocol.releases import ReleaseNotice
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.samples import GroupStatistics
 from rollex.protocol.settings import RunSettings
@@ -105,6 +106,7 @@ class RootState(Struct):
     revision: int = 0
     start_point: RestartPoint | None = None
     invites: dict[bytes, Invite] = {}
+    releases: ReleaseNotice | None = None
 
     # The task. Problem weights are (sequence number, weight) by problem index, oldest first.
     task_schedule: TaskSchedule = TaskSchedule()

@@ -78,7 +78,7 @@ def check_access(role: Role, message: Command[Any] | Query[Any], host: str = "")
 
 def create_gateway_view(view: RunView, signer: Signer) -> RunView:
     """Sign what workers must trust, and omit the digests that would fetch private references."""
-    description = view.run.description
+    description = replace(view.run.description, releases=view.manifest.releases)
     return replace(
         view,
         run=replace(_omit_references(view.run), problem_sets=()),

@@ -1,6 +1,5 @@
 """The HTTP client with which workers and relays download weights from the operator."""
 
-import urllib.request
 from collections.abc import AsyncGenerator, Callable
 from http import HTTPStatus
 from ssl import SSLContext
@@ -10,7 +9,8 @@ from aiohttp import web
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.swarm import Priority
-from rollex.transport.http import describe_connection_error, find_proxy
+from rollex.transport.http import describe_connection_error
+from rollex.transport.proxies import find_proxy, has_proxy
 from rollex.weights.swarm.download_meter import DownloadMeter
 
 CONNECT_TIMEOUT_S = 10.0
@@ -25,7 +25,7 @@ class RelayCycleError(UnavailableError):
 
 
 class HttpTransport:
-    """An HTTP client that honours `HTTPS_PROXY` and `NO_PROXY`.
+    """An HTTP client that uses the proxy of `find_proxy`.
 
     `ssl` authenticates gateways; relays are checked against the system's authorities.
     `local_host` is the address to connect from; by default, any. `get_headers` adds to a request.
@@ -40,7 +40,7 @@ class HttpTransport:
         meter: DownloadMeter | None = None,
     ) -> None:
         self.meter = meter or DownloadMeter()
-        self.has_proxy = not {"http", "https"}.isdisjoint(urllib.request.getproxies())
+        self.has_proxy = has_proxy()
         self._ssl = ssl
         self._get_headers = get_headers
         self._local_host = local_host
