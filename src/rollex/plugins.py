@@ -4,6 +4,7 @@ import inspect
 from importlib.metadata import entry_points
 from typing import Any
 
+from rollex.installers import format_dependency_command, list_extra_requirements
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.run import PluginSpec
 
@@ -31,7 +32,11 @@ def load_entry_point(group: str, name: str) -> Any:
     try:
         return installed[name].load()
     except ImportError as error:
-        raise PluginError(f"plug-in {name!r} of {group} cannot be imported: {error}") from error
+        message = f"plug-in {name!r} of {group} cannot be imported: {error}"
+        if error.name in ("torch", "transformers", "huggingface_hub"):
+            command = format_dependency_command(*list_extra_requirements("huggingface"))
+            message += f"; install the `huggingface` extra's packages: {command}"
+        raise PluginError(message) from error
 
 
 def load_plugin(group: str, spec: PluginSpec) -> Any:

@@ -130,6 +130,12 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         if setup.engine is not None and isinstance(policy, ThreadedPolicy):
             device_name = policy.start_engine(setup.engine, setup.sampling)
         fingerprint, explanation = policy.compute_fingerprint(), ""
+        if (
+            setup.run_fingerprint not in (None, fingerprint)
+            and hasattr(policy, "find_run_policy")
+            and (run_policy := policy.find_run_policy(setup.run_fingerprint))
+        ):
+            policy, fingerprint = run_policy, run_policy.compute_fingerprint()
         is_different = setup.run_fingerprint not in (None, fingerprint)
         if is_different and hasattr(policy, "explain_fingerprint"):
             explanation = policy.explain_fingerprint(setup.run_fingerprint)

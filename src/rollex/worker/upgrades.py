@@ -1,17 +1,10 @@
-"""Compares this release with the operator's signed notice, and builds the upgrade command."""
+"""Compares this release with the operator's signed notice."""
 
-import re
-import shlex
-import sys
-from importlib.util import find_spec
-from pathlib import Path
-
+from rollex.installers import format_upgrade_command
 from rollex.protocol.errors import Reason, UpgradeRequiredError
 from rollex.protocol.releases import ReleaseNotice, parse_release
 from rollex.protocol.run import get_release
 
-# An installer may rebuild the environment, so the command names the extras that it has now.
-_EXTRAS_BY_MODULE = {"triton": "cuda", "transformers": "huggingface"}
 _RELEASE = get_release()
 
 
@@ -26,7 +19,7 @@ def check_release(notice: ReleaseNotice | None, min_release: str = "") -> None:
 def create_upgrade_error(problem: str, notice: ReleaseNotice | None) -> UpgradeRequiredError:
     advice = "ask the operator how to upgrade rollex"
     if notice is not None and _is_newer(notice):
-        advice = f"upgrade rollex with this command:\n{format_upgrade_command(notice)}"
+        advice = f"upgrade rollex with this command:\n{format_upgrade_command(notice.package_url)}"
     return UpgradeRequiredError(Reason.UNSUPPORTED_FORMAT, f"{problem}; {advice}")
 
 
@@ -35,33 +28,9 @@ def describe_recommendation(notice: ReleaseNotice | None) -> str | None:
         return None
     return (
         f"the operator recommends rollex {notice.recommended}, and this is {_RELEASE}; "
-        f"stop the worker and run: {format_upgrade_command(notice)}"
+        f"stop the worker and run: {format_upgrade_command(notice.package_url)}"
     )
-
-
-def format_upgrade_command(notice: ReleaseNotice) -> str:
-    """Return the command for the tool that installed this copy, in sh or on Windows PowerShell."""
-    extras = ",".join(extra for module, extra in _EXTRAS_BY_MODULE.items() if find_spec(module))
-    requirement = f'"rollex{f"[{extras}]" if extras else ""} @ {notice.package_url}"'
-    if Path(sys.prefix, "pipx_metadata.json").exists():
-        return f"pipx install --force {requirement}"
-    if Path(sys.prefix, "uv-receipt.toml").exists():
-        return f"uv tool install --force {requirement}"
-    if find_spec("pip") is None:
-        return f"uv pip install --python {_quote_path(sys.executable)} {requirement}"
-    program = _quote_path(sys.executable)
-    is_expression = sys.platform == "win32" and program != sys.executable
-    return f"{'& ' if is_expression else ''}{program} -m pip install {requirement}"
 
 
 def _is_newer(notice: ReleaseNotice) -> bool:
     return parse_release(notice.recommended) > parse_release(_RELEASE)
-
-
-def _quote_path(path: str) -> str:
-    if sys.platform != "win32":
-        return shlex.quote(path)
-    if re.fullmatch(r"[\w:\\.-]+", path):
-        return path
-    # PowerShell also reads typographic quotes as quotes.
-    return "'" + re.sub("['\u2018-\u201b]", r"\g<0>\g<0>", path) + "'"

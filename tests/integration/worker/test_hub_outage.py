@@ -142,3 +142,43 @@ async def test_only_a_usable_cache_replaces_the_hub(cache_state, tmp_path, monke
             actual_fingerprint = await runner.compute_fingerprint()
             await runner.close()
     assert actual_fingerprint == (fingerprint if cache_state == "current" else None)
+
+
+async def compute_run_fingerprint(policy, fingerprint):
+    runner = await ProcessGenerationRunner.start(
+        policy, None, SamplingParameters(), PoolOptions(), run_fingerprint=fingerprint
+    )
+    try:
+        return await runner.compute_fingerprint()
+    finally:
+        await runner.close()
+
+
+async def test_stored_files_replace_the_hub(tmp_path, monkeypatch):
+    pytest.importorskip("transformers")
+    from tests.unit.policies.test_huggingface import create_policy
+
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    original, spec = create_policy(tmp_path), PluginSpec("huggingface", {"model": "gated/model"})
+    fingerprint, content = original.compute_fingerprint(), original.create_policy_file()
+    assert await compute_run_fingerprint(spec.add_policy_file(content), fingerprint) == fingerprint
+    escaping = b'{"additional_chat_templates/../../a.jinja": ""}'
+    with pytest.raises(RollexError, match="is not the name of a model's file"):
+        await compute_run_fingerprint(spec.add_policy_file(escaping), fingerprint)
+
+
+async def test_run_without_stored_files_outlasts_a_moved_branch(tmp_path, monkeypatch):
+    pytest.importorskip("transformers")
+    from tests.unit.policies.test_huggingface import create_policy
+
+    repository, fingerprints = tmp_path / "models--example--model", []
+    for commit, epsilon in [("a" * 40, 1e-3), ("b" * 40, 1e-4)]:
+        (snapshot := repository / "snapshots" / commit).mkdir(parents=True)
+        fingerprints.append(create_policy(snapshot, rms_norm_eps=epsilon).compute_fingerprint())
+    (repository / "refs").mkdir()
+    (repository / "refs" / "main").write_text("b" * 40)
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    spec = PluginSpec("huggingface", {"model": "example/model"})
+    assert fingerprints[0] != fingerprints[1]
+    assert await compute_run_fingerprint(spec, fingerprints[0]) == fingerprints[0]

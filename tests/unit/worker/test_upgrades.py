@@ -7,22 +7,22 @@ import msgspec
 import pytest
 from typer.testing import CliRunner
 
+from rollex import installers
 from rollex.cli.main import create_app
+from rollex.plugins import PluginError, load_entry_point
 from rollex.protocol.commands import EndRun, SetReleases
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Refusal
 from rollex.protocol.releases import PackageUrl, ReleaseNotice
-from rollex.worker import upgrades
 from rollex.worker.handshake import convert_refusal
 from tests.support.volunteers import open_memory_cluster
 
 URL = "https://example.org/a%2Fb/rollex-9.0.0-py3-none-any.whl?a=1&b=2#sha256=00"
-NOTICE = ReleaseNotice("9", URL)
 
 
 @pytest.fixture(autouse=True)
 def hide_extras(monkeypatch):
-    monkeypatch.setattr(upgrades, "find_spec", lambda name: name in ("pip", "triton") or None)
+    monkeypatch.setattr(installers, "find_spec", lambda name: name in ("pip", "triton") or None)
 
 
 @pytest.mark.parametrize(
@@ -37,14 +37,22 @@ def test_command_follows_the_installer_and_keeps_extras(marker, expected, tmp_pa
     (tmp_path / marker).touch()
     monkeypatch.setattr(sys, "prefix", str(tmp_path))
     monkeypatch.setattr(sys, "executable", "/it's $HOME/python")
-    command = upgrades.format_upgrade_command(NOTICE)
+    command = installers.format_upgrade_command(URL)
     assert shlex.split(command) == [*expected, f"rollex[cuda] @ {URL}"]
+
+
+def test_missing_extra_is_named_with_its_command(monkeypatch):
+    monkeypatch.setitem(sys.modules, "torch", None)
+    for name in [name for name in sys.modules if name.startswith("rollex.policies.huggingface")]:
+        monkeypatch.delitem(sys.modules, name)
+    with pytest.raises(PluginError, match=r'pip install "torch>=[\d.]+" "transformers>='):
+        load_entry_point("rollex.policies", "huggingface")
 
 
 def test_windows_path_is_a_literal_for_powershell(monkeypatch):
     monkeypatch.setattr(sys, "platform", "win32")
     monkeypatch.setattr(sys, "executable", r"C:\O'Neil $x\python.exe")
-    assert upgrades.format_upgrade_command(NOTICE).startswith(r"& 'C:\O''Neil $x\python.exe' -m")
+    assert installers.format_upgrade_command(URL).startswith(r"& 'C:\O''Neil $x\python.exe' -m")
 
 
 @pytest.mark.parametrize(

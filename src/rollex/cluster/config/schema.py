@@ -288,7 +288,10 @@ def parse_config(text: str, path: Path, overrides: Mapping[str, Any] | None = No
     try:
         return msgspec.convert(tables, Config, dec_hook=resolve_path)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"{path}: {_describe_error(error, tables)}") from error
+        detail = _describe_error(error, tables)
+        is_override = any(key in detail for key in overrides or ())
+        prefix = "cannot apply the given settings to " if is_override else ""
+        raise ConfigError(f"{prefix}{path}: {detail}") from error
 
 
 def apply_overrides(tables: dict[str, Any], overrides: Mapping[str, Any]) -> None:

@@ -7,6 +7,7 @@ code: only built-in architectures load, and keys that name kernels or classes ar
 import contextlib
 import copy
 import json
+import re
 import sys
 from collections.abc import Sequence
 from functools import partial
@@ -17,8 +18,13 @@ from typing import Any
 import torch
 import transformers
 from blake3 import blake3
-from huggingface_hub import HfApi, snapshot_download
-from huggingface_hub.errors import HfHubHTTPError, HFValidationError, OfflineModeIsEnabled
+from huggingface_hub import HfApi, scan_cache_dir, snapshot_download
+from huggingface_hub.errors import (
+    CacheNotFound,
+    HfHubHTTPError,
+    HFValidationError,
+    OfflineModeIsEnabled,
+)
 from huggingface_hub.utils import disable_progress_bars
 
 from rollex.policies.huggingface.tokenizer import (
@@ -36,6 +42,13 @@ _FILE_NAMES = (
     "tokenizer.json",
     "tokenizer_config.json",
     "chat_template.jinja",
+)
+# Stored names become paths when the tokenizer is loaded.
+_STORED_NAME = re.compile(
+    "|".join(
+        re.escape(pattern).replace(r"\*", r"[^/\\:]*")
+        for pattern in (*_FILE_NAMES, *EXTRA_FILE_PATTERNS)
+    )
 )
 _CODE_SELECTING_KEYS = ("auto_map", "custom_pipelines", "quantization_config")
 _PERMANENT_STATUSES = (
@@ -59,7 +72,10 @@ _PLAIN_FIXED_DATE_MACRO = _FIXED_DATE_MACRO.replace(" %}\n", " +%}")
 
 
 class ModelFiles:
-    """`model` is a directory or the ID of a repository on the Hugging Face Hub."""
+    """`model` is a directory or the ID of a repository on the Hugging Face Hub.
+
+    With `contents`, the text of each file by name, neither is read.
+    """
 
     def __init__(
         self,
@@ -67,17 +83,21 @@ class ModelFiles:
         revision: str | None,
         use_auto_tokenizer: bool = True,
         chat_template_kwargs: dict[str, Any] | None = None,
+        contents: dict[str, str] | None = None,
     ) -> None:
         self.chat_template_kwargs = chat_template_kwargs or {}
         self._date_macro = _FIXED_DATE_MACRO if use_auto_tokenizer else _PLAIN_FIXED_DATE_MACRO
         # Set if the files come from the cache because the Hub is unavailable.
         self.outage: UnavailableError | None = None
         try:
-            directory = Path(model)
-            if not directory.is_dir():
-                directory, self.outage = _download_files(model, revision)
-            plain_contents = _read_files(directory, _FILE_NAMES)
-            contents = plain_contents | _read_files(directory, EXTRA_FILE_PATTERNS)
+            if contents is None:
+                directory = Path(model)
+                if not directory.is_dir():
+                    directory, self.outage = _download_files(model, revision)
+                contents = _read_files(directory, (*_FILE_NAMES, *EXTRA_FILE_PATTERNS))
+            if unknown_names := [name for name in contents if not _STORED_NAME.fullmatch(name)]:
+                raise ValueError(f"{unknown_names[0]!r} is not the name of a model's file")
+            plain_contents = {name: contents[name] for name in _FILE_NAMES if name in contents}
             config = _parse_json(contents["config.json"])
             config_stop_ids = _list_stop_ids(config) | _list_stop_ids(
                 config.get("text_config") or {}
@@ -169,6 +189,20 @@ class ModelFiles:
     def _apply_chat_template(self, messages: list[Message], **overrides: bool) -> Any:
         options = self.build_template_options() | {"return_dict": False} | overrides
         return self.tokenizer.apply_chat_template(messages, **options)
+
+
+def read_cached_revisions(model: str) -> list[dict[str, str]]:
+    """Return the files of each commit of `model` in this machine's cache of the Hub."""
+    try:
+        repositories = scan_cache_dir().repos
+    except CacheNotFound:
+        return []
+    return [
+        _read_files(revision.snapshot_path, (*_FILE_NAMES, *EXTRA_FILE_PATTERNS))
+        for repository in repositories
+        if repository.repo_id == model
+        for revision in repository.revisions
+    ]
 
 
 def _read_files(directory: Path, patterns: tuple[str, ...]) -> dict[str, str]:

@@ -1,10 +1,11 @@
 """A model that computes in float32 on the shared buffer of a version."""
 
 import contextlib
+import json
 import math
 import warnings
 from collections.abc import Iterator
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import safetensors.torch
@@ -92,6 +93,13 @@ def list_state(model: Any) -> dict[str, Any]:
     return {name: tensor for name, tensor in state.items() if name in unique_names}
 
 
+@cache
+def _get_dtype(name: str) -> Any:
+    """Return PyTorch's type for a safetensors name such as "BF16", through the public loader."""
+    header = json.dumps({"": {"dtype": name, "shape": [0], "data_offsets": [0, 0]}}).encode()
+    return safetensors.torch.load(len(header).to_bytes(8, "little") + header)[""].dtype
+
+
 def _view_tensors(weights: Weights) -> list[tuple[str, Any]]:
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "The given buffer is not writable")
@@ -100,7 +108,7 @@ def _view_tensors(weights: Weights) -> list[tuple[str, Any]]:
                 tensor.name,
                 torch.frombuffer(
                     weights.buffer,
-                    dtype=safetensors.torch._getdtype(tensor.dtype),
+                    dtype=_get_dtype(tensor.dtype),
                     count=math.prod(tensor.shape),
                     offset=tensor.offset,
                 ).view(tensor.shape),

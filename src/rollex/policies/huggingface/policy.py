@@ -1,16 +1,19 @@
 """Generation and verification with a causal language model, in float32 on the CPU."""
 
+import contextlib
+import json
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
 import transformers
 from blake3 import blake3
 
+from rollex.installers import format_dependency_command
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
 from rollex.policies.huggingface.export import correct_config_dtype, export_weights
-from rollex.policies.huggingface.model_files import ModelFiles
+from rollex.policies.huggingface.model_files import ModelFiles, read_cached_revisions
 from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network
 from rollex.policies.huggingface.replay import (
     HuggingFaceReplay,
@@ -27,6 +30,7 @@ from rollex.policies.tolerant import (
     draw_token_noise,
     find_invalid_value,
 )
+from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
 
@@ -34,7 +38,7 @@ _FINGERPRINT_PROMPT = "Ünïcode, 数学 and  1,234.5\n\tdef f(): pass"
 
 
 class HuggingFacePolicy(TextPolicy):
-    """`model` supplies the architecture and the tokenizer; weights come only from the run."""
+    """The learner reads the architecture and tokenizer from `model`, and stores them in the run."""
 
     batch_size = 12
     uses_position_seeds = True
@@ -49,12 +53,29 @@ class HuggingFacePolicy(TextPolicy):
         mismatch_margin: float = Tolerance.mismatch_margin,
         use_auto_tokenizer: bool = True,
         chat_template_kwargs: dict[str, Any] | None = None,
+        policy_file: bytes | None = None,
     ) -> None:
+        self._model = model
+        options = use_chat_template, match_margin, mismatch_margin, use_auto_tokenizer
+        self._load_stored = partial(type(self), model, revision, *options, chat_template_kwargs)
+        contents = None if policy_file is None else json.loads(policy_file)
         self._tolerance = Tolerance(match_margin, mismatch_margin)
-        self.files = ModelFiles(model, revision, use_auto_tokenizer, chat_template_kwargs)
+        self.files = ModelFiles(model, revision, use_auto_tokenizer, chat_template_kwargs, contents)
         self.outage = self.files.outage
         sizes = self.files.text_config.vocab_size, self.files.context_length
         super().__init__(self.files, *sizes, use_chat_template)
+
+    def create_policy_file(self) -> bytes:
+        return json.dumps(self.files.contents).encode()
+
+    def find_run_policy(self, run_fingerprint: bytes) -> "HuggingFacePolicy | None":
+        """A run of 0.6.0 stores no files, and its model's branch on the Hub may have moved."""
+        for contents in read_cached_revisions(self._model):
+            with contextlib.suppress(RollexError, ValueError):
+                policy = self._load_stored(json.dumps(contents).encode())
+                if policy.compute_fingerprint() == run_fingerprint:
+                    return policy
+        return None
 
     def generate_tokens(
         self, weights: Weights, requests: Sequence[GenerationRequest]
@@ -120,7 +141,8 @@ class HuggingFacePolicy(TextPolicy):
         release = ".".join(releases[fingerprints.index(run_fingerprint)])
         return (
             f"the run needs transformers {release}, and this machine has "
-            f"{transformers.__version__}: pip install 'transformers=={release}.*'"
+            f"{transformers.__version__}: "
+            + format_dependency_command(f"transformers=={release}.*")
         )
 
     def _compute_fingerprints(self, releases: list[list[str]]) -> list[bytes]:
