@@ -55,7 +55,7 @@ async def test_the_disk_cap_holds_and_only_its_own_files_are_deleted(machine):
     cluster = machine.cluster
     for version in range(1, 11):
         await cluster.publish_versions()
-        [session] = cluster.state.sessions.values()
+        [session] = cluster.state.scheduling.sessions.values()
         await wait_until(lambda version=version, session=session: session.version == version)
         sizes = {}
         for entry in os.scandir(machine.directory / "weights"):
@@ -100,7 +100,7 @@ async def test_the_first_interrupt_finishes_the_running_sample(machine):
     assert await process.wait() == 0
     state = machine.cluster.state
     assert state.totals.acknowledged_count == state.last_sample_id == 1
-    assert not state.sessions
+    assert not state.scheduling.sessions
     assert "accepted: 1 " in machine.read_log()
 
 

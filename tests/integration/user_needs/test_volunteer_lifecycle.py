@@ -28,7 +28,7 @@ async def machine(tmp_path, monkeypatch):
 
 
 def list_slot_counts(machine):
-    return [session.slot_count for session in machine.cluster.state.sessions.values()]
+    return [session.slot_count for session in machine.cluster.state.scheduling.sessions.values()]
 
 
 async def start_supervisor(machine, variables):
@@ -45,10 +45,10 @@ def read_service_log(machine):
 
 async def test_limits_change_without_a_new_process(machine):
     process = await machine.start_worker("--batch-size=3")
-    session_ids = set(machine.cluster.state.sessions)
+    session_ids = set(machine.cluster.state.scheduling.sessions)
     assert await machine.run_command("worker", "set", "--max-download-gb-per-month=7") == 0
     await machine.wait_for_status(max_download_gb_per_month=7)
-    assert set(machine.cluster.state.sessions) == session_ids
+    assert set(machine.cluster.state.scheduling.sessions) == session_ids
 
     flags = "--cores=2", "--unset=max-download-gb-per-month"
     assert await machine.run_command("worker", "set", *flags) == 0
@@ -88,7 +88,7 @@ async def test_closed_terminal_returns_the_leases(machine):
     # A shell passes the signal on to the whole job.
     os.killpg(process.pid, signal.SIGHUP)
     assert await process.wait() == 0
-    assert not machine.cluster.state.sessions
+    assert not machine.cluster.state.scheduling.sessions
 
 
 async def test_nohup_keeps_the_worker_running(machine):
@@ -96,7 +96,7 @@ async def test_nohup_keeps_the_worker_running(machine):
         *("worker", f"--invite={machine.cluster.invite_text}", "--cores=1"),
         command=["nohup", *ROLLEX_COMMAND],
     )
-    await wait_until(lambda: machine.cluster.state.sessions)
+    await wait_until(lambda: machine.cluster.state.scheduling.sessions)
     process.send_signal(signal.SIGHUP)
     assert await machine.run_command("worker", "pause") == 0
     await wait_until(lambda: "paused; run" in machine.read_log() or process.returncode is not None)
@@ -109,11 +109,11 @@ async def test_operator_recommends_and_then_requires_a_release(machine):
     await ledger.submit(SetReleases("99.0", PACKAGE_URL))
     await wait_until(lambda: requirement in machine.read_log())
     assert "the operator recommends rollex 99.0" in machine.read_log()
-    assert machine.cluster.state.sessions
+    assert machine.cluster.state.scheduling.sessions
 
     await ledger.submit(SetReleases("99.0", PACKAGE_URL, "98"))
     assert await process.wait() == 3
-    assert not machine.cluster.state.sessions
+    assert not machine.cluster.state.scheduling.sessions
     for arguments, exit_code in [(["worker", "status"], 1), (["worker"], 3), (["doctor"], 1)]:
         machine.log_path.unlink()
         assert await machine.run_command(*arguments) == exit_code
@@ -122,7 +122,7 @@ async def test_operator_recommends_and_then_requires_a_release(machine):
 
     await ledger.submit(SetReleases("0.7", PACKAGE_URL, "0.7"))
     await machine.start_command("worker")
-    await wait_until(lambda: machine.cluster.state.sessions)
+    await wait_until(lambda: machine.cluster.state.scheduling.sessions)
     assert not (machine.directory / ERROR_FILE_NAME).exists()
 
 
@@ -131,16 +131,16 @@ async def test_supervised_worker_stops_with_its_supervisor(machine, method):
     process = await machine.start_worker()
     assert await machine.run_command("worker", "stop") == 0
     assert await process.wait() == 0
-    assert not machine.cluster.state.sessions
+    assert not machine.cluster.state.scheduling.sessions
 
     process = await start_supervisor(machine, {"ALL_PROXY": "http://127.0.0.1:1", "no_proxy": "*"})
-    await wait_until(lambda: machine.cluster.state.sessions)
+    await wait_until(lambda: machine.cluster.state.scheduling.sessions)
     if method == "command":
         assert await machine.run_command("worker", "stop") == 0
     else:
         process.terminate()
     assert await process.wait() == 0
-    assert not machine.cluster.state.sessions
+    assert not machine.cluster.state.scheduling.sessions
     assert "directly, since NO_PROXY" in read_service_log(machine)
 
 

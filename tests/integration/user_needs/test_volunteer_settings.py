@@ -18,15 +18,15 @@ async def machine(tmp_path, monkeypatch):
 
 
 async def wait_for_session(machine):
-    await wait_until(lambda: machine.cluster.state.sessions)
-    [session] = machine.cluster.state.sessions.values()
+    await wait_until(lambda: machine.cluster.state.scheduling.sessions)
+    [session] = machine.cluster.state.scheduling.sessions.values()
     return session
 
 
 async def test_bare_command_keeps_the_earlier_flags_until_they_are_reset(machine):
     flags = "--no-run-code", "--batch-size=3", "--max-disk-mb=77"
     await stop_worker(await machine.start_worker(*flags))
-    await wait_until(lambda: not machine.cluster.state.sessions)
+    await wait_until(lambda: not machine.cluster.state.scheduling.sessions)
     machine.log_path.unlink()
 
     process = await machine.start_command("worker")
@@ -39,7 +39,7 @@ async def test_bare_command_keeps_the_earlier_flags_until_they_are_reset(machine
     await stop_worker(process)
 
     machine.log_path.unlink()
-    await wait_until(lambda: not machine.cluster.state.sessions)
+    await wait_until(lambda: not machine.cluster.state.scheduling.sessions)
     await machine.start_command("worker", "--reset-settings", "--cores=1")
     assert (await wait_for_session(machine)).slot_count != 3
     assert "--max-disk-mb" not in machine.read_log()
@@ -73,7 +73,7 @@ async def test_all_processes_have_the_lowest_priority_and_wait_for_their_hours(
     process = await machine.start_command(
         "worker", f"--invite={machine.cluster.invite_text}", "--cores=1", f"--hours={hours}"
     )
-    await wait_until(lambda: machine.cluster.state.sessions, timeout_s=800)
+    await wait_until(lambda: machine.cluster.state.scheduling.sessions, timeout_s=800)
     worker = psutil.Process(process.pid)
     assert worker.children()
     assert {member.nice() for member in [worker, *worker.children()]} == {19}
