@@ -176,8 +176,7 @@ def main():
     try:
         windows.install_python()
         requirement = f"rollex @ {build_wheel(directory, get_release())}"
-        shutil.rmtree(root / "pipx" / "venvs" / "rollex", ignore_errors=True)
-        windows.run_program("pipx", "install", requirement)
+        windows.run_program("pipx", "install", "--force", requirement)
         with check.start_cluster(arguments.model) as invite:
             check.check_controls(*check.check_training(invite))
             check.check_autostart_and_upgrade()

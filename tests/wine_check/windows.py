@@ -22,7 +22,8 @@ class Windows:
     def __init__(self, directory: Path):
         self.directory = directory
         self.python_path = directory / "python" / "python.exe"
-        self.rollex_path = directory / "bin" / "rollex.exe"
+        # Wine reports success for the symbolic link in PIPX_BIN_DIR, but creates none.
+        self.rollex_path = directory / "pipx/venvs/rollex/Scripts/rollex.exe"
         self.variables = os.environ | {
             "WINEPREFIX": str(directory / "prefix"),
             "WINEDEBUG": "-all",
