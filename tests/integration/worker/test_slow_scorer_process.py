@@ -53,7 +53,11 @@ async def scoring_worker(tmp_path, monkeypatch):
 
 
 def list_lease_ids(machine):
-    return {key for session in machine.cluster.state.scheduling.sessions.values() for key in session.leases}
+    return {
+        key
+        for session in machine.cluster.state.scheduling.sessions.values()
+        for key in session.leases
+    }
 
 
 def count_acknowledged(machine):
