@@ -120,9 +120,10 @@ class Trainer(Evaluator):
         return (weights * current)[sequence.loss_mask].sum() * sample.advantage
 
     def finish_step(self, samples, total_loss):
-        token_count = count_trained_tokens(samples)
+        # A replayed step has no samples if they were all in a cell that is now abandoned.
+        token_count = max(1, count_trained_tokens(samples))
         self.apply_gradients(1 / token_count)
-        reward = sum(sample.record.reward for sample in samples) / len(samples)
+        reward = sum(sample.record.reward for sample in samples) / max(1, len(samples))
         return self.export_state({"loss": total_loss / token_count, "reward": reward})
 
     def apply_gradients(self, scale):

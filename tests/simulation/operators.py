@@ -107,6 +107,7 @@ def run_operator(cluster: Cluster) -> Process:
         if world.draw_chance(0.02):
             yield from submit_command(commands.SetAccountBan("imported", world.draw_chance(0.5)))
             yield from submit_command(commands.MoveAccounts([], 1))
+            yield from submit_command(commands.AbandonCells([]))
             yield from submit_command(commands.RecordBackup(world.now, 2, world.draw_chance(0.5)))
         if world.draw_chance(0.02):
             draw = world.random.randint

@@ -3,14 +3,15 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from rollex.admin.abandonment import build_abandonment
 from rollex.admin.backup_file import BackupWriter, lock_backup, open_backup_writer
-from rollex.admin.cells import call_cells, update_cell
+from rollex.admin.cells import call_cells, list_cell_indexes, update_cell
 from rollex.admin.checkpoint_record import write_checkpoint_record
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
 from rollex.admin.samples import create_file_source
@@ -18,7 +19,9 @@ from rollex.admin.superseded_backups import preserve_superseded_backup, read_arc
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
+from rollex.exchange.abandonment import list_cell_batches, remove_cells
 from rollex.exchange.backups import reconcile_cell, reduce_to_backup
+from rollex.exchange.cell.batches.seals import get_batch
 from rollex.exchange.cell.verification.checks import list_lasting_checks
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
@@ -27,10 +30,11 @@ from rollex.exchange.state import State
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import read_deletable_blobs
 from rollex.ledger.client.staging import keep_staging
+from rollex.protocol.batches import BatchId, StoredBatch
 from rollex.protocol.commands import FollowRoot, RecordBackup
 from rollex.protocol.envelopes import Envelope, LogCommand
 from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
-from rollex.protocol.queries import GetPosition
+from rollex.protocol.queries import GetBatch, GetPosition, ListCellBatches
 
 DEFAULT_KEPT_BACKUP_COUNT = 24
 MAX_ATTEMPTS = 5
@@ -41,23 +45,32 @@ _logger = logging.getLogger(__name__)
 
 
 async def write_backup(
-    config: Config, clients: Clients, path: Path, kept_count: int | None
+    config: Config,
+    clients: Clients,
+    path: Path,
+    kept_count: int | None,
+    skipped_indexes: Sequence[int] = (),
 ) -> list[State]:
     """Write each cell's state and the blobs that it needs to `path`, and return the states.
 
     They include every command that was acknowledged before the call. A `kept_count` of None
-    stands for that of the previous backup, and at least DEFAULT_KEPT_BACKUP_COUNT.
+    stands for that of the previous backup, and at least DEFAULT_KEPT_BACKUP_COUNT. In the backup,
+    the cells of `skipped_indexes` are abandoned.
     """
+    if unknown_indexes := set(skipped_indexes) - set(range(1, len(clients.cells))):
+        raise ConfigError(f"--skip-cell is {min(unknown_indexes)}; expected a listed cell above 0")
     # Name a cell that is down before any work is done.
     positions = await call_cells(
-        clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+        clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S), skipped_indexes
     )
     with lock_backup(path):
         previous = await asyncio.to_thread(read_archive_summaries, path)
         preserve = partial(
             preserve_superseded_backup, path, previous, start_run_id=positions[0].run_id
         )
-        attempt_backup = partial(_attempt_backup, config, clients, path, kept_count, preserve)
+        attempt_backup = partial(
+            _attempt_backup, config, clients, path, kept_count, skipped_indexes, preserve
+        )
         for index in range(MAX_ATTEMPTS - 1):
             try:
                 return await attempt_backup(index < MAX_ATTEMPTS // 2)
@@ -71,6 +84,7 @@ async def _attempt_backup(
     clients: Clients,
     path: Path,
     kept_count: int | None,
+    skipped_indexes: Sequence[int],
     preserve_previous: Callable[[State], None],
     keeps_suspicions: bool,
 ) -> list[State]:
@@ -81,7 +95,14 @@ async def _attempt_backup(
     async with keep_staging(clients.ledger, start.backup_id):
         await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
         return await _complete_backup(
-            config, clients, path, kept_count, preserve_previous, start, keeps_suspicions
+            config,
+            clients,
+            path,
+            kept_count,
+            skipped_indexes,
+            preserve_previous,
+            start,
+            keeps_suspicions,
         )
 
 
@@ -90,18 +111,12 @@ async def _complete_backup(
     clients: Clients,
     path: Path,
     kept_count: int | None,
+    skipped_indexes: Sequence[int],
     preserve_previous: Callable[[State], None],
     start: RecordBackup,
     keeps_suspicions: bool,
 ) -> list[State]:
-    cells = config.list_cells()
-    copies = await asyncio.gather(*(_copy_cell(config, clients, i) for i in range(len(cells))))
-    state = _replay_root(copies[0], start.backup_id)
-    if (last_index := max(state.root.remote_cells, default=0)) >= len(cells):
-        raise ConfigError(f"this rollex.toml does not list cell {last_index}")
-    remote_states = [_replay_remote_cell(copy, state.root.backup_count) for copy in copies[1:]]
-    for index, remote in enumerate(remote_states, start=1):
-        reconcile_cell(state, remote, index, cells[index].gateway_urls)
+    state, *remote_states = await _copy_states(config, clients, start.backup_id, skipped_indexes)
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
     check_no_cell_is_ahead(state.root)
     payloads, deleted_digests = await read_check_payloads(clients, [state, *remote_states])
@@ -126,6 +141,36 @@ async def _complete_backup(
             error,
         )
     return [state, *remote_states]
+
+
+async def _copy_states(
+    config: Config, clients: Clients, backup_id: int, skipped_indexes: Sequence[int]
+) -> list[State]:
+    """Return every cell's state at the start of the backup. That of an abandoned cell is empty."""
+    indexes = [i for i in await list_cell_indexes(clients) if i not in skipped_indexes]
+    root_copy, *copies = await asyncio.gather(*(_copy_cell(config, clients, i) for i in indexes))
+    state, cells = _replay_root(root_copy, backup_id), config.list_cells()
+    if (last_index := max(state.root.remote_cells, default=0)) >= len(cells):
+        raise ConfigError(f"this rollex.toml does not list cell {last_index}")
+    if state.root.remote_cells.keys() - {*indexes, *skipped_indexes}:
+        raise SourceChangedError("a cell was abandoned during the backup")
+    states = [state, *(Exchange().state for _ in cells[1:])]
+    for index, copy in zip(indexes[1:], copies, strict=True):
+        states[index] = _replay_remote_cell(copy, state.root.backup_count)
+
+    def reconcile_cells() -> None:
+        for index in indexes[1:]:
+            reconcile_cell(state, states[index], index, cells[index].gateway_urls)
+
+    async def read_part(index: int, batch_id: BatchId) -> StoredBatch:
+        return get_batch(states[index].cell, GetBatch(batch_id))
+
+    reconcile_cells()
+    if skipped_indexes:
+        batches = list_cell_batches(state.root, ListCellBatches([*skipped_indexes]))
+        remove_cells(state, await build_abandonment([*skipped_indexes], batches, read_part))
+        reconcile_cells()
+    return states
 
 
 async def read_check_payloads(
@@ -195,7 +240,7 @@ async def copy_to_backup(
                     )
                 }
                 listed_digests.update(sizes)
-                for digests in group_digests(absent_sizes):
+                for digests in filter(None, group_digests(absent_sizes)):
                     await _copy_blobs(cell, digests, public_digests, writer)
         if record_copy is not None:
             await record_copy()

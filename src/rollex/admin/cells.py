@@ -1,6 +1,6 @@
-"""Reach the cell that owns a record, or every cell. No result omits a cell."""
+"""Reach the cell that owns a record, or every cell. A result omits only abandoned cells."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from typing import TypeVar
 
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
@@ -27,21 +27,23 @@ OTHER_RUN_PROBLEM = (
 )
 
 
-async def check_cell_count(clients: Clients) -> None:
-    """Refuse a configuration from before the last `rollex cell add`."""
+async def list_cell_indexes(clients: Clients) -> list[int]:
+    """Omit abandoned cells. Refuse a configuration from before the last `rollex cell add`."""
     status = await clients.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
     if status.cell_count > len(clients.cells):
         raise ConfigError(
             f"the cluster has {status.cell_count} cells, but this rollex.toml lists "
             f"{len(clients.cells)}; use the one that `rollex cell add` wrote"
         )
+    return [i for i in range(len(clients.cells)) if i not in status.abandoned_cell_indexes]
 
 
 async def find_cell(clients: Clients, cell_index: int) -> CellClients:
     """For the index of no cell, return cell 0, which reports the record as not found."""
-    if cell_index < len(clients.cells):
+    if cell_index == 0 or cell_index in await list_cell_indexes(clients):
         return clients.cells[cell_index]
-    await check_cell_count(clients)
+    if cell_index < len(clients.cells):
+        raise RollexError(f"the record was in cell {cell_index}, which is abandoned")
     return clients
 
 
@@ -84,11 +86,17 @@ async def wait_for_version(cell: CellClients, version: int) -> None:
         raise UnavailableError(f"it has not received version {version} from cell 0")
 
 
-async def call_cells(clients: Clients, call: Callable[[CellClients], Awaitable[T]]) -> list[T]:
-    """Return the result of `call` for each cell, in order."""
-    await check_cell_count(clients)
+async def call_cells(
+    clients: Clients,
+    call: Callable[[CellClients], Awaitable[T]],
+    skipped_indexes: Container[int] = (),
+) -> list[T]:
+    """Return the result of `call` for each cell that is not abandoned, in order."""
     results, run_id = [], b""
-    for index, cell in enumerate(clients.cells):
+    for index in await list_cell_indexes(clients):
+        if index in skipped_indexes:
+            continue
+        cell = clients.cells[index]
         try:
             if index == 0:
                 run_id = (await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)).run_id

@@ -15,8 +15,9 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients, create_ledger_clien
 from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import Config
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.commands import Command, FenceCommands
+from rollex.protocol.commands import AbandonCells, Command, FenceCommands
 from rollex.protocol.errors import RollexError
+from rollex.protocol.queries import GetStatus
 
 R = TypeVar("R")
 
@@ -41,9 +42,23 @@ class _FencingLedgerClient(LedgerClient):
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
     ) -> R:
         if command.is_conditional:
+            if isinstance(command, AbandonCells):
+                self._unfenced_indexes.difference_update(command.cell_indexes)
+            if self._unfenced_indexes - {0, self._cell_index}:
+                self._unfenced_indexes -= await self._find_abandoned_indexes()
             other_indexes = self._unfenced_indexes - {self._cell_index}
             await asyncio.gather(*map(self._fence_cell, other_indexes))
         return await super().submit(command, wait_s=wait_s, timeout_s=timeout_s)
+
+    async def _find_abandoned_indexes(self) -> set[int]:
+        root = create_ledger_client(self._config.select_cell(0))
+        try:
+            status = await root.query(GetStatus(), timeout_s=_FENCE_TIMEOUT_S)
+        except RollexError:
+            return set()
+        finally:
+            await root.close()
+        return set(status.abandoned_cell_indexes)
 
     async def _fence_cell(self, cell_index: int) -> None:
         # A new client, since a client belongs to the first run that it sees.

@@ -25,6 +25,7 @@ from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME
 from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
@@ -71,11 +72,16 @@ async def write_survivor_backup(config: Config, clients: Clients, path: Path) ->
     if path.exists():
         raise RollexError(f"{path} exists; pass another --output, so that no backup is replaced")
     statuses = await asyncio.gather(*(cell.ledger.get_node_statuses() for cell in clients.cells))
-    if all(map(_has_leader, statuses)):
-        raise RollexError("every cell has a leader, so there is nothing to recover")
     host_cell, *remote_cells = map(_exclude_silent_stores, clients.cells, statuses)
     clients = Clients(host_cell.ledger, host_cell.blobs, remote_cells)
-    copies = [await _copy_cell(config, clients, i, nodes) for i, nodes in enumerate(statuses)]
+    copies = [await _copy_cell(config, clients, 0, statuses[0])]
+    for index, nodes in enumerate(statuses[1:], start=1):
+        if index in copies[0][0].root.abandoned_cell_indexes:
+            copies.append((Exchange().state, None))
+        else:
+            copies.append(await _copy_cell(config, clients, index, nodes))
+    if not any(survivor for _, survivor in copies):
+        raise RollexError("every cell has a leader, so there is nothing to recover")
     state, *remote_states = states = [each for each, _ in copies]
     if (last_index := max(state.root.remote_cells, default=0)) >= len(states):
         raise ConfigError(f"this rollex.toml does not list cell {last_index}")

@@ -88,6 +88,8 @@ def _restore_states(
     if run_id not in (None, checked_run_id):
         raise ConfigError("--run-id is mistyped, or cell 0 was restored from another backup")
     state, *remote_states = (Exchange.decode_snapshot(data).state for data in encoded_states)
+    if config.cell_index in state.root.abandoned_cell_indexes:
+        raise ConfigError(f"cell {config.cell_index} is abandoned in this backup; leave it stopped")
     epoch = state.root.epoch + _MIN_SKIPPED_EPOCHS + secrets.randbelow(_MIN_SKIPPED_EPOCHS)
     # Another cell gets the root's epoch with its first update, and must not be ahead of it.
     begin_restored_run(state, checked_run_id, epoch if run_id is None else 0, remote_states)

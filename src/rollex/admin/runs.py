@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from rollex.admin.cells import check_cell_count, update_cell
+from rollex.admin.cells import list_cell_indexes, update_cell
 from rollex.admin.samples import create_file_source
 from rollex.admin.suspicions import wait_for_confirmations
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
@@ -43,7 +43,7 @@ async def end_run(
     start_run_id: bytes | None = None,
 ) -> list[int]:
     """Return the cells that did not answer. Each ends the run when it next reaches the root."""
-    await check_cell_count(clients)
+    _, *indexes = await list_cell_indexes(clients)
     view, restart_points = await fetch_restart_points(clients)
     if restart_points.lost_version is not None and not can_discard_checkpoint:
         raise RollexError(
@@ -64,7 +64,6 @@ async def end_run(
             await wait_for_confirmations(clients)
         command = EndRun(view.manifest.run_id if view else b"", start)
         await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
-    indexes = range(1, len(clients.cells))
     results = await asyncio.gather(*(_end_run_in_cell(clients, index) for index in indexes))
     return [index for index, has_ended in zip(indexes, results, strict=True) if not has_ended]
 

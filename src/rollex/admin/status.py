@@ -43,10 +43,13 @@ class CellStatus(Struct):
     refusals: dict[int, str] = {}
     weight_shortfall_mbit_s: float = 0.0
     run_id: str | None = None
+    is_abandoned: bool = False
 
     @property
     def quorum_problem(self) -> str | None:
         """Why no sample can be acknowledged, which needs two replicas and two blob stores."""
+        if self.is_abandoned:
+            return None
         if not self.nodes:
             return "this rollex.toml does not list it; use the one that `rollex cell add` wrote"
         if self.run is None:
@@ -98,9 +101,10 @@ class ClusterStatus(Struct):
 
     @property
     def run(self) -> Status | None:
-        """The sum over all cells, or None if `runs_by_cell` omits one."""
+        """The sum over all cells, or None if `runs_by_cell` omits one that is not abandoned."""
         runs = list(self.runs_by_cell.values())
-        return merge_statuses(runs) if runs and len(runs) == len(self.cells) else None
+        cell_count = sum(not cell.is_abandoned for cell in self.cells)
+        return merge_statuses(runs) if runs and len(runs) == cell_count else None
 
     @property
     def weight_shortfall_mbit_s(self) -> float:
@@ -216,7 +220,14 @@ class ClusterStatus(Struct):
 async def get_cluster_status(clients: Clients) -> ClusterStatus:
     # Cell 0 is read first, so that a cell that keeps up with it never appears to lag.
     cells = [await get_cell_status(clients.ledger)]
-    cells += await asyncio.gather(*(get_cell_status(cell.ledger) for cell in clients.remote_cells))
+    abandoned_indexes = cells[0].run.abandoned_cell_indexes if cells[0].run else []
+
+    async def read_cell(index: int) -> CellStatus:
+        if index in abandoned_indexes:
+            return CellStatus(None, [], is_abandoned=True)
+        return await get_cell_status(clients.cells[index].ledger)
+
+    cells += await asyncio.gather(*map(read_cell, range(1, len(clients.cells))))
     unlisted_count = cells[0].run.cell_count - len(cells) if cells[0].run else 0
     status = ClusterStatus(cells + [CellStatus(None, [])] * unlisted_count)
     if clients.remote_cells and cells[0].run:

@@ -28,6 +28,7 @@ class BackupSummary:
     ended_run_count: int
     version: int
     snapshot_format: int
+    abandoned_cell_indexes: frozenset[int]
 
     def is_ancestor_of(self, state: State) -> bool:
         series, root = state.cell.run_series, state.root
@@ -59,6 +60,7 @@ def read_backup_summary(path: Path) -> BackupSummary | None:
         state.cell.run_series.ended_count,
         state.root.version,
         msgspec.msgpack.decode(encoded_states[0], type=tuple[int, msgspec.Raw])[0],
+        frozenset(state.root.abandoned_cell_indexes),
     )
 
 
@@ -90,6 +92,9 @@ def preserve_superseded_backup(
         elif summary.snapshot_format < SNAPSHOT_FORMAT:
             digest = summary.state_digest
             cause = f"the earlier release can restore only the previous backup in {path}"
+        elif not summary.abandoned_cell_indexes.issuperset(state.root.abandoned_cell_indexes):
+            digest = summary.state_digest
+            cause = f"a cell's records are only in the previous backup in {path}"
         elif summary.is_ancestor_of(state):
             continue
         else:

@@ -7,6 +7,7 @@ from time import monotonic
 
 from msgspec.structs import replace
 
+from rollex.admin.cells import list_cell_indexes
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import DrainChecks, PendingChecks
@@ -51,7 +52,9 @@ class _CellWait:
 
 async def wait_for_confirmations(clients: Clients) -> None:
     """Stop intake, and return once each cell has no pending check or makes no progress."""
-    cells = [_CellWait(index, monotonic(), monotonic()) for index in range(len(clients.cells))]
+    cells = [
+        _CellWait(index, monotonic(), monotonic()) for index in await list_cell_indexes(clients)
+    ]
     await _poll_cells(clients, cells)
     if description := _describe_pending_checks(cells):
         _logger.warning("waiting for verifiers to decide %s", description)

@@ -1,5 +1,6 @@
 """Says in words which verifier faults a cell tolerates, and clears or retires a verifier host."""
 
+from rollex.admin.cells import list_cell_indexes
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.protocol.commands import ClearVoter, RetireVoter
 from rollex.protocol.errors import Reason, RefusedError
@@ -128,7 +129,7 @@ async def change_voter(
 ) -> list[int]:
     """Submit `command` to one cell or to all. Return the indexes of those that know its host."""
     indexes = []
-    for index in range(len(clients.cells)) if cell_index is None else [cell_index]:
+    for index in await list_cell_indexes(clients) if cell_index is None else [cell_index]:
         try:
             await clients.cells[index].ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
             indexes.append(index)

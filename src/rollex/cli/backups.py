@@ -33,6 +33,13 @@ def create_backup(
             "Default: as for the previous backup, and at least 24.",
         ),
     ] = None,
+    skipped_indexes: Annotated[
+        list[int] | None,
+        typer.Option(
+            "--skip-cell",
+            help="Leave out a cell that is down. A restore of this backup abandons that cell.",
+        ),
+    ] = None,
     index: IndexOption = None,
     config_path: ConfigOption = None,
 ) -> None:
@@ -41,7 +48,10 @@ def create_backup(
 
     config = load_command_config(config_path, flags={"ledger.node_index": index})
     states = call_cluster_until_signal(
-        config, lambda clients: write_backup(config, clients, file, keep_checkpoints)
+        config,
+        lambda clients: write_backup(
+            config, clients, file, keep_checkpoints, skipped_indexes or ()
+        ),
     )
     size = "" if file.is_dir() else f" ({file.stat().st_size / 1e6:.1f} MB)"
     print(f"Wrote {file}{size}: {describe_states(states)}.")
@@ -69,9 +79,12 @@ def restore_backup(
     if config.cell_index > 0:
         print(f"Restored cell {config.cell_index}.")
         return
-    if len(states) > 1:
+    abandoned_indexes = states[0].root.abandoned_cell_indexes
+    for abandoned_index in abandoned_indexes:
+        print(f"Cell {abandoned_index} is abandoned in this backup. Leave it stopped.")
+    if (cell_count := len(states) - len(abandoned_indexes)) > 1:
         print(
-            f"This restores only cell 0 of {len(states)}. On one ledger node of each other cell, "
+            f"This restores only cell 0 of {cell_count}. On one ledger node of each other cell, "
             f"restore the same backup with --run-id={states[0].cell.run_series.first_run_id.hex()}"
         )
     print(

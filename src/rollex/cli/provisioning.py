@@ -216,7 +216,7 @@ def replace_ledger_node(
     if load_command_config(path).list_cells() != config.list_cells():
         print(
             f"The node's address has changed. Copy every other host's rollex.toml from "
-            f"{directory.parent} as well, and restart its roles, one host at a time."
+            f"{directory.parent} as well. Its roles follow within seconds, without a restart."
         )
     print(_EDITS_NOTICE)
 

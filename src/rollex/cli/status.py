@@ -44,7 +44,8 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
         problems = status.find_cell_problems()
         for index, cell in enumerate(status.cells):
             if len(status.cells) > 1:
-                print(f"Cell {index}: {problems.get(index, 'ok')}{_summarize_cell(cell.run)}")
+                state = "abandoned" if cell.is_abandoned else problems.get(index, "ok")
+                print(f"Cell {index}: {state}{_summarize_cell(cell.run)}")
             if cell.nodes:
                 print_nodes(config.select_cell(index), cell)
             print()

@@ -140,7 +140,8 @@ def run_replica_process(config: Config) -> None:
 
     async def serve(clients: Clients) -> None:
         cell = clients.cells[config.cell_index]
-        barrier = RootBarrier(clients.ledger, cell.ledger) if config.cell_index > 0 else None
+        index = config.cell_index
+        barrier = RootBarrier(clients.ledger, cell.ledger, index) if index > 0 else None
         await run_replica(
             options, leader_task=partial(run_leader_tasks, clients), root_barrier=barrier
         )

@@ -35,7 +35,8 @@ class ClusterCollector(Collector):
         )
         if len(status.cells) > 1:
             problems = status.find_cell_problems()
-            values = {str(index): index not in problems for index in range(len(status.cells))}
+            indexes = (index for index, cell in enumerate(status.cells) if not cell.is_abandoned)
+            values = {str(index): index not in problems for index in indexes}
             yield _build_family(
                 GaugeMetricFamily, "cell_healthy", "1 while it can supply samples.", "cell", values
             )

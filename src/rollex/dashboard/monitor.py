@@ -201,6 +201,8 @@ class Monitor:
                 self._sample_refresh = None
         for index, cell_status in runs.items():
             await self._read_cell(index, cell_status)
+        for index in runs[0].abandoned_cell_indexes:
+            self._readings.pop(index, None)
         readings, sections = self._readings.values(), self._sections
         status = merge_statuses([reading.status for reading in readings])
         # The overview can be public, and an exception's text can contain a secret.

@@ -27,6 +27,8 @@ _MAX_SKIPPED_WORKER_IDS = WORKER_IDS_PER_CELL * 9 // 10
 
 def reconcile_cell(state: State, remote: State, cell_index: int, gateway_urls: list[str]) -> None:
     """Do a reconciler's work until nothing is in flight between the root and `remote`."""
+    if cell_index in state.root.abandoned_cell_indexes:
+        return
     previous_report = None
     while (report := _update_remote_cell(state, remote, cell_index)) != previous_report:
         report_cell(state, ReportCell(report, gateway_urls))
@@ -80,8 +82,9 @@ def begin_restored_run(
     root.secret = blake3(b"restore/" + run_id, key=root.secret).digest()
     update_host_cell(state)
     for index, remote in enumerate(remote_states, start=1):
-        remote.cell.run, remote.cell.manifest_revision = root.run, 0
-        _update_remote_cell(state, remote, index)
+        if index not in root.abandoned_cell_indexes:
+            remote.cell.run, remote.cell.manifest_revision = root.run, 0
+            _update_remote_cell(state, remote, index)
 
 
 def _count_skipped_worker_ids(cell: CellState, run_id: bytes) -> int:

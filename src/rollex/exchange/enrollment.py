@@ -8,18 +8,19 @@ import re
 from functools import partial
 
 from rollex.exchange.cell import accounts
+from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.enrollment_pacing import charge_enrollment, charge_remote_enrollment
 from rollex.exchange.cell.scheduling import sessions
 from rollex.exchange.cell.state import Worker
 from rollex.exchange.root.cells import find_usable_cells
 from rollex.exchange.root.invites import get_usable_invite, record_enrollment
 from rollex.exchange.state import HOST_CELL_INDEX, State
-from rollex.protocol.cells import Enrollment, get_worker_cell_index
+from rollex.protocol.cells import Enrollment, ForwardedBan, get_worker_cell_index
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Refusal, Welcome
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import Applicant, LocateAccount, ScreenApplicants
-from rollex.protocol.records import Invite
+from rollex.protocol.records import ABANDONED_BAN_DETAIL, BanCause, Invite
 
 _MOVING_DETAIL = "the account is moving to another cell"
 
@@ -31,10 +32,18 @@ def screen_applicants(state: State, query: ScreenApplicants) -> list[Refusal | N
 def attach_session(state: State, operation: AttachSession) -> Welcome | Refusal:
     root, key = state.root, operation.public_key
     is_new_key = key not in state.cell.worker_ids_by_key and key not in root.cell_indexes_by_key
-    if is_new_key and root.remote_cells:
+    had_ban = root.bans_by_returning_key.get(key)
+    if is_new_key and (root.remote_cells or had_ban):
         invite = _check_new_key(state, operation)
         if (cell_index := _choose_cell(state, invite.account)) != HOST_CELL_INDEX:
             _enroll_in_remote_cell(state, operation, invite, cell_index)
+            if had_ban:
+                ban = ForwardedBan(key, BanCause.OPERATOR, ABANDONED_BAN_DETAIL)
+                root.remote_cells[cell_index].forwarded_bans.append(ban)
+        elif had_ban:
+            worker = _enroll_in_host_cell(state, operation)
+            ban_worker(state.cell, worker, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, None, None)
+            return Refusal(Reason.BANNED, ABANDONED_BAN_DETAIL)
     return _find_redirection(state, key) or sessions.attach_session(
         state.cell, operation, partial(_enroll_in_host_cell, state, operation)
     )
@@ -80,7 +89,7 @@ def _find_redirection(state: State, public_key: bytes) -> Refusal | None:
 def _check_new_key(state: State, applicant: Applicant | AttachSession) -> Invite:
     if (index := state.cell.cell_index) != HOST_CELL_INDEX:
         raise RefusedError(Reason.UNAVAILABLE, f"cell {index} has not been told of this key")
-    invite = get_usable_invite(state.root, applicant.invite_id)
+    invite = get_usable_invite(state.root, applicant.invite_id, applicant.public_key)
     if state.root.is_account_stopped(invite.account or ""):
         raise RefusedError(Reason.UNAVAILABLE, _MOVING_DETAIL)
     accounts.check_enrollment(state.cell, invite, applicant.source)
@@ -124,7 +133,7 @@ def _enroll_in_remote_cell(
 def _use_invite(
     state: State, operation: AttachSession, invite: Invite, worker_id: int
 ) -> Enrollment:
-    record_enrollment(state.root, invite.invite_id)
+    record_enrollment(state.root, invite.invite_id, operation.public_key)
     name = invite.account or f"{operation.name}#{worker_id}"
     enrollment = Enrollment(worker_id, operation.public_key, operation.name, name)
     if invite.account is not None:

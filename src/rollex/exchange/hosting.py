@@ -184,6 +184,7 @@ def update_host_cell(state: State) -> None:
 
 def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
     root, index = state.root, query.cell_index
+    root.check_not_abandoned(index)
     remote = root.remote_cells.get(index) or RemoteCell(CellReport(index))
     update = CellUpdate(
         index,
@@ -199,6 +200,7 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
         root.backup_count,
         progress=remote.progress,
         refused_batch_ids=remote.refused_batch_ids,
+        ban_key_count=len(remote.ban_keys),
     )
     if query.known_revision != root.revision and (view := get_run_view(state, GetRun())):
         update.manifest = view.manifest
@@ -287,6 +289,7 @@ def set_account_ban(state: State, command: SetAccountBan) -> Account:
 def get_status(state: State, query: GetStatus) -> Status:
     status = reports.get_status(state.cell, query)
     status.learner_error = state.root.learner_error
+    status.abandoned_cell_indexes = [*state.root.abandoned_cell_indexes]
     return status
 
 

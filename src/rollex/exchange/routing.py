@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes
+from rollex.exchange import abandonment, disk_limit, enrollment, hosting, moves, runs, task_changes
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell import bans, reports, submissions, updates
 from rollex.exchange.cell.batches import claims, seals
@@ -80,6 +80,12 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
     return True
 
 
+def _get_run_position(state: State, query: queries.GetRunPosition) -> queries.RunPosition:
+    """A cell acknowledges samples only after this read of the root."""
+    state.root.check_not_abandoned(query.cell_index)
+    return updates.get_run_position(state.cell)
+
+
 def _apply_intake(state: State, command: commands.Intake) -> list[operations.OperationResult]:
     cell = state.cell
     get_run(cell)
@@ -134,7 +140,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
         query.worker_id, query.worker_id
     ),
     queries.CheckCellUpdate: lambda state, query: updates.check_update(state, query.update),
-    queries.GetRunPosition: lambda state, _query: updates.get_run_position(state),
     queries.HasPreparedSamples: bans.has_prepared_samples,
     queries.CountConsumedSamples: reports.count_consumed_samples,
     queries.ListUndecidedChecks: reports.list_undecided_checks,
@@ -152,6 +157,7 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     commands.ResumeInvites: invites.resume_invites,
     commands.SetReleases: releases.set_releases,
     queries.GetStepPhase: root_batches.get_step_phase,
+    queries.ListCellBatches: abandonment.list_cell_batches,
     queries.ListBatches: root_batches.list_batches,
     queries.GetEvidenceRoute: evidence.get_evidence_route,
     queries.ListMoves: lambda state, _query: list(state.moves),
@@ -171,6 +177,8 @@ _HOST_HANDLERS: _Handlers[State] = {
         state.root, command, state.cell.time_ms
     ),
     queries.GetStatus: hosting.get_status,
+    queries.GetRunPosition: _get_run_position,
+    commands.AbandonCells: abandonment.abandon_cells,
     commands.ReserveSpace: disk_limit.reserve_space,
     commands.ChangeTask: task_changes.change_task,
     commands.AddProblemSet: task_changes.add_problem_set,

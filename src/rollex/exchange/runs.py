@@ -143,6 +143,8 @@ def end_run(state: State, command: EndRun) -> None:
             cell_indexes_by_key=root.cell_indexes_by_key,
             cell_indexes_by_account=root.cell_indexes_by_account,
             moves=root.moves,
+            abandoned_cell_indexes=root.abandoned_cell_indexes,
+            bans_by_returning_key=root.bans_by_returning_key,
             epoch=_find_highest_epoch(root) + 1,
             cell_count=root.cell_count,
             kept_checkpoints=root.kept_checkpoints,

@@ -25,6 +25,8 @@ from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause, Check
 def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: list[str]) -> bool:
     """Like `reconcile_cell`. Return False if the root or `remote` lacks what the other has seen."""
     root, cell = state.root, remote.cell
+    if index in root.abandoned_cell_indexes:
+        return True
     known = root.remote_cells.get(index) or RemoteCell(CellReport(index))
     if (
         get_run_position(cell).progress > get_run_position(state.cell).progress
@@ -53,6 +55,8 @@ def end_incomplete_run(
         state.cell.skipped_worker_id_count, MIN_SKIPPED_WORKER_IDS
     )
     for index, remote in enumerate(remote_states, start=1):
+        if index in state.root.abandoned_cell_indexes:
+            continue
         known = state.root.remote_cells.setdefault(index, RemoteCell(CellReport(index)))
         remote.cell = end_cell_run(remote.cell, state.cell.run_series, known.ended_batch_ids)
         state.root.epoch = max(state.root.epoch, remote.cell.epoch)

@@ -36,6 +36,7 @@ class VersionChain:
         self._weights_hashes: dict[int, bytes] = {}
         # The base of the next delta, unless a new session has gone back to another version.
         self._held_weights: Weights | None = None
+        self._last_inexact_version = 0
         self.deferred_checkpoint = DeferredCheckpoint()
         # Of the external checkpoints that came with an inexactly recomputed version.
         self.uncommitted_uris: set[str] = set()
@@ -74,6 +75,7 @@ class VersionChain:
         return (await self._ledger.query(ListRestartPoints())).start
 
     def resume_session(self, resumption: Resumption) -> None:
+        self._last_inexact_version = resumption.last_inexact_version
         first_version = resumption.checkpoint.version
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
 
@@ -121,8 +123,8 @@ class VersionChain:
                 self._defer_checkpoint(epoch, weights, state)
             elif state.checkpoint is not None:
                 await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
-        elif allow_inexact:
-            logger.warning("%s; run.allow_inexact_replay is set", self._describe_mismatch(weights))
+        elif allow_inexact or weights.version <= self._last_inexact_version:
+            logger.warning("%s; the replay goes on", self._describe_mismatch(weights))
             if isinstance(state.checkpoint, ExternalCheckpoint):
                 self.uncommitted_uris.add(state.checkpoint.uri)
         else:

@@ -152,6 +152,8 @@ class CellUpdate(Struct):
     progress: CellProgress | None = None
     # Those of `CellReport.suspected_batch_ids` that the root will never commit.
     refused_batch_ids: list[BatchId] = []
+    # The root has the keys of this many of the cell's bans.
+    ban_key_count: int = 0
 
 
 class CellDiskUse(Struct, frozen=True, array_like=True):
@@ -189,6 +191,8 @@ class CellReport(Struct):
     suspected_batch_ids: list[BatchId] = []
     # The first workers with such a vote, for a `run new` that cannot reach the cell.
     suspected_worker_ids: list[int] = []
+    # By ban index from `CellUpdate.ban_key_count` on, the worker's key, or b"" if it is lifted.
+    ban_keys: dict[int, bytes] = {}
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -303,6 +303,8 @@ class Resumption(Struct):
     checkpoint: Checkpoint
     seal_counts: list[int]
     weights_hashes: list[bytes]
+    # The versions up to this one cannot be recomputed, because `AbandonCells` dropped samples.
+    last_inexact_version: int = 0
 
 
 class OpenSession(Command[Resumption]):
@@ -729,6 +731,17 @@ class SetAccountBan(Command[Account]):
 
     account: str
     is_banned: bool
+
+
+class AbandonCells(Command[None]):
+    """Removes cells that are down for good, and lets their machines enroll again.
+
+    If they hold a part of a batch that no checkpoint covers, `remaining_counts` must have the size
+    of its other parts. That fences the learner.
+    """
+
+    cell_indexes: list[int]
+    remaining_counts: dict[BatchId, Natural] = {}
 
 
 class RemoveBan(Command[Ban]):

@@ -95,6 +95,8 @@ class GetRunPosition(Query[RunPosition]):
     result_type = RunPosition
 
     required: RunPosition | None = None
+    # The cell that asks the root.
+    cell_index: int = 0
 
 
 class StepProgress(Struct):
@@ -206,6 +208,7 @@ class Status(Struct):
     are_newcomers_limited: bool = False
     # Only in cell 0.
     learner_error: LearnerError | None = None
+    abandoned_cell_indexes: list[int] = []
 
 
 class GetStatus(Query[Status]):
@@ -375,6 +378,14 @@ class GetCellUpdate(Query[CellUpdate]):
     cell_index: int
     known_epoch: int = 0
     known_revision: int = 0
+
+
+class ListCellBatches(Query[list[CommittedBatch]]):
+    """The batches after the checkpoint that have a part in one of the cells."""
+
+    result_type = list[CommittedBatch]
+
+    cell_indexes: list[int]
 
 
 class ListSilentCells(Query[list[int]]):

@@ -117,7 +117,8 @@ class RpcClient:
     ) -> None:
         self.address = address
         self.activity = LinkActivity()
-        self._host, self._port = parse_address(address)
+        parse_address(address)
+        self._configured_address = address
         self._security = security
         self._silence_timeout_s = silence_timeout_s
         self._max_backlog_bytes = max_backlog_bytes
@@ -205,10 +206,11 @@ class RpcClient:
 
     async def _run_connection(self, connection: _ClientConnection) -> None:
         context = self._security.client_context
+        self.address = self._security.resolve_address(self._configured_address)
         try:
             async with asyncio.timeout(self._silence_timeout_s):
                 transport, _ = await asyncio.get_running_loop().create_connection(
-                    lambda: connection, self._host, self._port, ssl=context
+                    lambda: connection, *parse_address(self.address), ssl=context
                 )
         except ssl.SSLCertVerificationError as error:
             connection.failure = RefusedError(Reason.UNAUTHENTICATED, str(error))
@@ -222,13 +224,15 @@ class RpcClient:
                 transport.abort()
 
     async def _watch_connection(self, connection: _ClientConnection) -> str:
-        """Return the cause once the server is silent, or has authenticated by a retired secret."""
+        """Return the cause once the server is silent, is replaced or has a retired secret."""
         silent_check_count = 0
         while silent_check_count < CHECKS_PER_SILENCE_TIMEOUT:
             received_bytes = connection.received_bytes
             await asyncio.sleep(self._silence_timeout_s / CHECKS_PER_SILENCE_TIMEOUT)
             if connection.has_retired_secret:
                 return "the connection's secret is retired"
+            if self._security.resolve_address(self._configured_address) != self.address:
+                return "the node has another address"
             if connection.received_bytes > received_bytes:
                 silent_check_count = 0
                 continue

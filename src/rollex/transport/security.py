@@ -49,6 +49,8 @@ class Security:
     role: Role = Role.OPERATOR
     # Only a verifier has one. Each verifier host has its own secrets.
     host: str = ""
+    # Returns where the node that was configured at an address is now.
+    resolve_address: Callable[[str], str] = str
 
     def list_secrets(self, role: Role, host: str = "") -> Sequence[bytes]:
         return [self.secret] if isinstance(self.secret, bytes) else self.secret(role, host)

@@ -153,6 +153,8 @@ class GatewayPolicy:
         has_target, self._is_target_connected = self._is_target_connected, False
         self.phase = Phase.DISCONNECTED
         self._blocked_until[ranking.current_url] = now + retry_after_s
+        if now - self._failing_since >= SHORT_OUTAGE_S:
+            ranking.add_invite_urls()
         next_url = next(iter(ranking.list_next_urls()), ranking.current_url)
         ranking.select_url(self.target_url if has_target else next_url)
         if has_target and was_closing and self._move_reason is not MoveReason.SILENCE:

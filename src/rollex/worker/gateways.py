@@ -25,6 +25,7 @@ class GatewayRanking:
 
     def __init__(self, invite_urls: Sequence[str], salt: bytes) -> None:
         self._salt = salt
+        self._invite_urls = invite_urls
         self._set_base_urls(invite_urls)
 
     def set_advertised_urls(self, urls: Sequence[str]) -> None:
@@ -39,6 +40,10 @@ class GatewayRanking:
             return False
         self._set_base_urls(urls)
         return True
+
+    def add_invite_urls(self) -> None:
+        """Also try the gateways of cell 0, which know if the worker's own cell is abandoned."""
+        self._rank_urls([*self._urls, *self._invite_urls])
 
     def select_url(self, url: str) -> None:
         self._rank_urls([*self._urls, url])

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from nacl.signing import SigningKey
 
 from rollex.execution.interface import GenerationRunner, Output
+from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
 from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.manifests import Manifest, StoredFile, Weights
@@ -148,6 +149,10 @@ class Participant:
         return held[:MAX_LEASES_PER_SESSION]
 
     def attach_channel(self, gateway_url: str, channel: Channel, welcome: Welcome) -> None:
+        demander, cell_index = self._scheduler.demander, get_worker_cell_index(welcome.worker_id)
+        # Sample IDs rise only within a cell.
+        if get_sample_cell_index(demander.last_sample_id) != cell_index:
+            demander.last_sample_id = 0
         self._submitter.attach_channel(channel)
         self._scheduler.attach_channel(channel, welcome.lost_sample_ids)
         self._follower.connect(gateway_url, welcome.download_token, channel.send)

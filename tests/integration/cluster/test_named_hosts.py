@@ -30,10 +30,6 @@ async def replace_last_host(fleet, hosts, new_host, *flags):
     """Afterwards the quorum needs `new_host`."""
     await fleet.run_command("ledger", "replace", 2, new_host, *flags)
     fleet.start_role(new_host, "ledger")
-    for host in hosts[:2]:
-        assert await fleet.stop_role(host, "ledger") == 0
-        fleet.start_role(host, "ledger")
-        await fleet.wait_until_healthy(host, "ledger")
     await fleet.wait_until_healthy(new_host, "ledger")
     await fleet.stop_role(hosts[0], "ledger", signal.SIGKILL)
 

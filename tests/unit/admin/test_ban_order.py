@@ -34,7 +34,7 @@ def cells():
 
 
 async def test_ban_list_has_the_oldest_first(cells, monkeypatch):
-    monkeypatch.setattr("rollex.admin.cells.check_cell_count", AsyncMock())
+    monkeypatch.setattr("rollex.admin.cells.list_cell_indexes", AsyncMock(return_value=[0, 1]))
     monkeypatch.setattr("rollex.admin.cells._check_cell_data", AsyncMock())
     assert [ban.account for ban in await list_bans(Mock(cells=cells))] == ACCOUNTS
 

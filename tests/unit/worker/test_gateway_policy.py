@@ -203,3 +203,19 @@ def test_urls_of_another_network_or_without_tls_are_ignored(advertised_urls, exp
     ranking = GatewayRanking(["https://a"], b"")
     ranking.set_advertised_urls(advertised_urls)
     assert ranking.list_next_urls() == expected_urls
+
+
+def test_worker_returns_to_the_invite_only_after_a_long_outage_of_its_cell():
+    host = Host()
+    assert host.policy.handle_redirection(["x", "y"])
+
+    def list_tried_urls():
+        urls = set()
+        for _ in range(6):
+            host.report_disconnect()
+            urls.add(host.policy.ranking.current_url)
+        return urls
+
+    assert list_tried_urls() == {"x", "y"}
+    host.now += gateway_policy.SHORT_OUTAGE_S
+    assert list_tried_urls() == {"a", "b", "c", "x", "y"}

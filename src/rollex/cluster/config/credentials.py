@@ -13,6 +13,7 @@ from typing import Annotated, Literal
 import msgspec
 from nacl.signing import SigningKey
 
+from rollex.cluster.config.addresses import create_address_resolver
 from rollex.cluster.config.reloading import Reloader
 from rollex.cluster.config.schema import Config, Voter
 from rollex.protocol.errors import ConfigError
@@ -186,6 +187,7 @@ def load_security(config: Config, role: Role | None = None, *, is_server: bool =
         load_client_context(config),
         role,
         host,
+        create_address_resolver(config),
     )
 
 

@@ -5,6 +5,7 @@ import re
 import tomllib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
@@ -33,6 +34,8 @@ _Rate = Annotated[float, Meta(gt=0, le=1e9)]
 _NodeAddresses = Annotated[
     list[str], Meta(min_length=LEDGER_NODE_COUNT, max_length=LEDGER_NODE_COUNT)
 ]
+
+_ADDRESS_KEYS = {"ledger", "ledger.replica_addresses", "ledger.store_addresses", "cells"}
 
 
 class _Table(Struct, frozen=True, forbid_unknown_fields=True):
@@ -172,6 +175,14 @@ class LogConfig(_Table, frozen=True):
     format: Literal["auto", "json", "text"] = "auto"
 
 
+@dataclass(frozen=True)
+class ConfigSource:
+    """The file of a `Config`, and the ledger addresses that it had. It is not compared."""
+
+    path: Path = field(compare=False)
+    addresses: list[str] = field(compare=False)
+
+
 class Config(_Table, frozen=True):
     """One machine's view of a cluster. Relative paths in a file start at its directory."""
 
@@ -194,6 +205,8 @@ class Config(_Table, frozen=True):
     run: RunSettings = RunSettings()
     # Identifies a `run` that may differ from the ledger's. See `cluster.unconfirmed_settings`.
     unconfirmed_run_digest: str | None = None
+    # No key of the file: `parse_config` sets it, unless an override has set an address.
+    source: ConfigSource | None = None
 
     def __post_init__(self) -> None:
         audit_rate = self.run.verification.min_audit_rate
@@ -203,7 +216,7 @@ class Config(_Table, frozen=True):
             )
         if self.cell_index > len(self.cells):
             raise ValueError(f"cell_index is {self.cell_index}; the last cell is {len(self.cells)}")
-        addresses = [a for c in self.list_cells() for a in c.replica_addresses + c.store_addresses]
+        addresses = self.list_ledger_addresses()
         _check_addresses(addresses)
         for host in [self.listen_host, *(parse_address(address)[0] for address in addresses)]:
             if not self.tls and not is_loopback(host):
@@ -213,6 +226,9 @@ class Config(_Table, frozen=True):
         ledger = self.ledger
         host_cell = CellConfig(ledger.replica_addresses, ledger.store_addresses, self.gateway.urls)
         return [host_cell, *self.cells]
+
+    def list_ledger_addresses(self) -> list[str]:
+        return [a for c in self.list_cells() for a in c.replica_addresses + c.store_addresses]
 
     def get_own_cell(self) -> CellConfig:
         return self.list_cells()[self.cell_index]
@@ -286,12 +302,15 @@ def parse_config(text: str, path: Path, overrides: Mapping[str, Any] | None = No
     tables = default_paths | _parse_toml(text, path)
     apply_overrides(tables, overrides or {})
     try:
-        return msgspec.convert(tables, Config, dec_hook=resolve_path)
+        config = msgspec.convert(tables, Config, dec_hook=resolve_path)
     except msgspec.ValidationError as error:
         detail = _describe_error(error, tables)
         is_override = any(key in detail for key in overrides or ())
         prefix = "cannot apply the given settings to " if is_override else ""
         raise ConfigError(f"{prefix}{path}: {detail}") from error
+    is_overridden = not _ADDRESS_KEYS.isdisjoint(overrides or ())
+    source = None if is_overridden else ConfigSource(path, config.list_ledger_addresses())
+    return msgspec.structs.replace(config, source=source)
 
 
 def apply_overrides(tables: dict[str, Any], overrides: Mapping[str, Any]) -> None:

@@ -112,7 +112,7 @@ def has_ban_changes(state: CellState, query: ListBanChanges) -> bool:
     return (
         len(state.bans) > query.ban_count
         or len(state.unbanned_worker_ids) > query.unban_count
-        or state.moved_worker_count > query.moved_count
+        or state.moved_worker_count != query.moved_count
     )
 
 
@@ -122,6 +122,9 @@ def list_ban_changes(state: CellState, query: ListBanChanges) -> BanChanges:
     workers = [state.workers[key] for key in worker_ids]
     if state.moved_worker_count > query.moved_count:
         workers += (worker for worker in state.workers.values() if _has_moved(state, worker))
+    elif state.moved_worker_count < query.moved_count:
+        # Some have returned from an abandoned cell.
+        workers = [*state.workers.values()]
     is_banned = {w.worker_id: w.ban_index is not None or _has_moved(state, w) for w in workers}
     counts = len(state.bans), len(state.unbanned_worker_ids), state.moved_worker_count
     return BanChanges(is_banned, *counts)

@@ -48,6 +48,8 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
             ban_worker(state, state.workers[worker_id], ban.cause, ban.detail, None, None)
             state.forwarded_ban_count += 1
     ban_indexes = range(update.ban_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
+    key_indexes = range(update.ban_key_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
+    bans = {index: state.bans[index] for index in key_indexes}
     return CellReport(
         state.cell_index,
         state.epoch,
@@ -62,6 +64,7 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         state.problem_weights.sequence,
         state.run_series,
         select_top_counts(state.leaderboard.values()) if update.manifest else [],
+        ban_keys={index: b"" if ban.is_lifted else ban.public_key for index, ban in bans.items()},
     )
 
 

@@ -30,6 +30,7 @@ def list_token_counts(state: RootState, omitted_index: int) -> list[list[int]]:
 def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[int, Sample]:
     """Return the evidence that is new to the root, by ban index. Reports may come in any order."""
     report, index = command.report, command.report.cell_index
+    state.check_not_abandoned(index)
     cell = state.remote_cells.setdefault(index, RemoteCell(CellReport(index)))
     known = cell.report
     confirm_batches(state, index, report.batch_ids)
@@ -40,9 +41,12 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         ban_count=max(report.ban_count, known.ban_count),
         batch_ids=[],
         evidence={},
+        ban_keys={},
         suspected_batch_ids=[],
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
+    while len(cell.ban_keys) in report.ban_keys:
+        cell.ban_keys.append(report.ban_keys[len(cell.ban_keys)])
     if report.progress:
         cell.progress = max(report.progress, cell.progress or report.progress)
     cell.refused_batch_ids = [
@@ -57,6 +61,7 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
 
 def check_forwarded_bans(state: RootState, command: CommitBatch) -> None:
     for index in command.batch.cell_indexes:
+        state.check_not_abandoned(index)
         cell = state.remote_cells.get(index)
         if cell and command.forwarded_ban_counts.get(index, 0) < len(cell.forwarded_bans):
             raise RefusedError(Reason.UNAVAILABLE, f"cell {index} had not heard of a ban")

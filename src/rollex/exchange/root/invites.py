@@ -45,7 +45,8 @@ def import_invites(state: RootState, command: ImportAccounts) -> None:
         state.invites.setdefault(imported.invite_id, invite).max_uses = imported.machine_count
 
 
-def get_usable_invite(state: RootState, invite_id: bytes) -> Invite:
+def get_usable_invite(state: RootState, invite_id: bytes, public_key: bytes) -> Invite:
+    """A machine of an abandoned cell has had its use already."""
     invite = state.invites.get(invite_id)
     if invite is None and state.is_restored:
         raise RefusedError(
@@ -62,15 +63,16 @@ def get_usable_invite(state: RootState, invite_id: bytes) -> Invite:
             Reason.UNAVAILABLE, "the operator has not yet resumed the invite after a restore"
         )
     max_uses = DEFAULT_MAX_INVITE_USES if invite.max_uses is None else invite.max_uses
-    if invite.use_count >= max_uses:
+    if invite.use_count >= max_uses and public_key not in state.bans_by_returning_key:
         raise RefusedError(
             Reason.INVALID_INVITE, f"the invite has enrolled its {max_uses} machines"
         )
     return invite
 
 
-def record_enrollment(state: RootState, invite_id: bytes) -> None:
-    state.invites[invite_id].use_count += 1
+def record_enrollment(state: RootState, invite_id: bytes, public_key: bytes) -> None:
+    if state.bans_by_returning_key.pop(public_key, None) is None:
+        state.invites[invite_id].use_count += 1
 
 
 def is_invite_ignored(state: RootState, query: IsInviteIgnored) -> bool:

@@ -81,6 +81,7 @@ def join_session(state: RootState, command: JoinSession) -> Resumption:
         checkpoint,
         [count_known_batches(state, step, command.rank) for step in steps],
         [state.weights_hashes[step] for step in steps],
+        state.last_inexact_version,
     )
 
 

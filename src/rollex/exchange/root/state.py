@@ -67,6 +67,8 @@ class RemoteCell(Struct):
     unreachable_until_ms: int = 0
     # Of the open step. See `CellUpdate`.
     refused_batch_ids: list[BatchId] = []
+    # By ban index. They outlive the cell, unlike the bans' records.
+    ban_keys: list[bytes] = []
 
     def get_next_worker_id(self, skipped_count: int) -> int:
         return self.report.cell_index * WORKER_IDS_PER_CELL + skipped_count + self.count_workers()
@@ -199,10 +201,19 @@ class RootState(Struct):
     policy_file: StoredFile | None = None
     policy_file_blobs: BlobList = []
     learner_error: LearnerError | None = None
+    abandoned_cell_indexes: list[int] = []
+    # The keys of those cells that have not enrolled again, and whether each had a ban.
+    bans_by_returning_key: dict[bytes, bool] = {}
+    # See `Resumption`.
+    last_inexact_version: int = 0
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
         return name in self.moves and not (suspension and suspension.is_active)
+
+    def check_not_abandoned(self, cell_index: int) -> None:
+        if cell_index in self.abandoned_cell_indexes:
+            raise RefusedError(Reason.CONFLICT, f"the operator has abandoned cell {cell_index}")
 
     def get_run(self) -> tuple[Run, Checkpoint]:
         if self.run is None or self.checkpoint is None:

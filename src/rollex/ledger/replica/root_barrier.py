@@ -38,7 +38,8 @@ def needs_root_barrier(call: Call, message: object) -> bool:
 class RootBarrier:
     """Followers run it too, which shows whether they could take over from a leader."""
 
-    def __init__(self, root: LedgerClient, cell: LedgerClient) -> None:
+    def __init__(self, root: LedgerClient, cell: LedgerClient, cell_index: int) -> None:
+        self._root_query = GetRunPosition(None, cell_index)
         self._root = root
         self._cell = cell
         self._cell_position: RunPosition | None = None
@@ -83,7 +84,7 @@ class RootBarrier:
     async def _synchronize_cell(self) -> bool:
         """Return whether the reconciler has brought the cell to the root's current position."""
         try:
-            required = await self._root.query(GetRunPosition())
+            required = await self._root.query(self._root_query)
             self._answered_at = time.monotonic()
             if self._cell_position is None or self._cell_position != required:
                 self._cell_position = await self._cell.query(
