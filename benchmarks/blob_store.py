@@ -1,6 +1,6 @@
 """Measures three store processes and their clients alone: `python -m benchmarks.blob_store -h`.
 
-Writer processes put payloads as gateways do. The main process stands in for the ledger, the
+Writer processes put bundles as gateways do. The main process stands in for the ledger, the
 verifier and the learner: it reads each payload at once and again when its group is complete,
 unpins it at the next checkpoint, and retains it by the ledger's rule. Delta readers fetch
 a delta's pieces at the start of each step, as gateway processes do.
@@ -40,6 +40,7 @@ from rollex.ledger.blob_feed import FeedRequest
 from rollex.ledger.blobstore.server import StoreOptions, run_store
 from rollex.ledger.client.blobs import BlobClient
 from rollex.protocol.blobs import Upload, compute_digest
+from rollex.protocol.samples import Sample
 from rollex.protocol.swarm import Priority
 from rollex.transport.batcher import Batcher
 from rollex.transport.security import Security
@@ -54,6 +55,7 @@ from rollex.weights.format.index import (
 from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster
 
 REGISTRY_STEP_S = 30
+PAYLOADS_PER_BUNDLE = 32
 SAMPLES_PER_CLAIM = 8192
 CLAIMS_PER_STEP = 16
 RETAINED_SHARE_OF_DISK = 0.4
@@ -97,19 +99,20 @@ def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Conn
 async def write_payloads(
     addresses: list[str], arguments: argparse.Namespace, pin_socket: socket.socket
 ) -> None:
-    """Send a line of (latency, upload) to `pin_socket` for each put."""
+    """Send a line of (latency, upload, [(digest, size)]) to `pin_socket` for each put."""
     client = BlobClient(addresses, load_security(arguments))
     _, pin_writer = await asyncio.open_connection(sock=pin_socket)
     content = os.urandom(2**17)
 
     async def put_payloads(sizes: list[int]) -> None:
         payloads = [os.urandom(16) + content[:size] for size in sizes]
-        digests = [compute_digest(payload) for payload in payloads]
+        ranges = [(compute_digest(payload), len(payload)) for payload in payloads]
         started_at = time.monotonic()
-        upload = await client.put_blobs(payloads, digests=digests)
-        pin_writer.write(msgspec.json.encode((time.monotonic() - started_at, upload)) + b"\n")
+        upload = await client.put_blobs([b"".join(payloads)])
+        line = msgspec.json.encode((time.monotonic() - started_at, upload, ranges))
+        pin_writer.write(line + b"\n")
 
-    batcher = Batcher(put_payloads, 256, arguments.write_interval_ms / 1000)
+    batcher = Batcher(put_payloads, PAYLOADS_PER_BUNDLE, arguments.write_interval_ms / 1000)
     async with asyncio.TaskGroup() as tasks:
         for _ in range(arguments.concurrent_writes):
             tasks.create_task(batcher.run())
@@ -162,10 +165,10 @@ class Ledger(StoreCluster):
         self.latencies_s: list[float] = []
         self.payload_bytes = self.put_count = 0
         self._arguments = arguments
-        self._unverified: list[bytes] = []
-        # (Time at which the group is complete, digest)
-        self._unconsumed: list[tuple[float, bytes]] = []
-        self._consumed: list[bytes] = []
+        self._unverified: list[Sample] = []
+        # (Time at which the group is complete, sample)
+        self._unconsumed: list[tuple[float, Sample]] = []
+        self._consumed: list[Sample] = []
 
     async def add_resident_blobs(self, count: int) -> None:
         for _ in range(count // 1000):
@@ -198,51 +201,54 @@ class Ledger(StoreCluster):
 
     async def pin_payloads(self, pin_socket: socket.socket) -> None:
         reader, _writer = await asyncio.open_connection(sock=pin_socket)
-        decoder = msgspec.json.Decoder(tuple[float, Upload])
+        decoder = msgspec.json.Decoder(tuple[float, Upload, list[tuple[bytes, int]]])
         async for line in reader:
-            latency_s, upload = decoder.decode(line)
-            self.latencies_s += [latency_s] * len(upload.blobs)
+            latency_s, upload, ranges = decoder.decode(line)
+            self.latencies_s += [latency_s] * len(ranges)
             self.put_count += 1
             # A ledger refuses an expired receipt, since the stores may have deleted its blobs.
             if any(receipt.expires_at_ms < self.time_ms for receipt in upload.receipts):
                 continue
-            for digest, size in upload.blobs:
-                self.payload_bytes += size
-                for table in self.tables:
-                    table.pin(digest, size)
-                self._unverified.append(digest)
+            [(bundle_digest, bundle_size)], offset = upload.blobs, 0
+            self.payload_bytes += bundle_size
+            for table in self.tables:
+                table.pin_payloads(bundle_digest, bundle_size, len(ranges), bundle_size)
+            for digest, size in ranges:
+                sample = Sample(0, 0, 0, 0, 0, 0, 0, 0, payload_digest=digest, payload_size=size)
+                sample.bundle_digest, sample.payload_offset = bundle_digest, offset
+                self._unverified.append(sample)
+                offset += size
 
     async def verify_payloads(self) -> None:
         while True:
-            digests, self._unverified = self._unverified, []
-            await asyncio.gather(self._read_payloads(digests), asyncio.sleep(0.02))
-            for digest in digests:
+            samples, self._unverified = self._unverified, []
+            await asyncio.gather(self._read_payloads(samples), asyncio.sleep(0.02))
+            for sample in samples:
                 delay_s = self._arguments.step_s * random.expovariate(2)
-                heapq.heappush(self._unconsumed, (time.monotonic() + delay_s, digest))
+                heapq.heappush(self._unconsumed, (time.monotonic() + delay_s, sample))
 
     async def consume_payloads(self) -> None:
         while True:
             await asyncio.sleep(self._arguments.step_s / CLAIMS_PER_STEP)
-            digests = []
+            samples = []
             while self._unconsumed and self._unconsumed[0][0] < time.monotonic():
-                digests.append(heapq.heappop(self._unconsumed)[1])
-            for offset in range(0, len(digests), SAMPLES_PER_CLAIM):
-                claim = digests[offset : offset + SAMPLES_PER_CLAIM]
+                samples.append(heapq.heappop(self._unconsumed)[1])
+            for offset in range(0, len(samples), SAMPLES_PER_CLAIM):
+                claim = samples[offset : offset + SAMPLES_PER_CLAIM]
                 await asyncio.gather(*[self._read_payloads(claim[i::4]) for i in range(4)])
-            self._consumed += digests
+            self._consumed += samples
 
     async def release_payloads(self) -> None:
-        covered: list[bytes] = []
+        covered: list[Sample] = []
         checkpoint_at = time.monotonic()
         while True:
             await asyncio.sleep(0.02)
             if time.monotonic() > checkpoint_at:
                 checkpoint_at += self._arguments.step_s
                 covered, self._consumed = covered + self._consumed, []
-            digests, covered = covered[:4096], covered[4096:]
+            samples, covered = covered[:4096], covered[4096:]
             for table in self.tables:
-                for digest in digests:
-                    table.unpin(digest, self.time_ms, retain=True)
+                table.unpin_payloads(samples, self.time_ms, retain=True)
                 max_bytes = DEFAULT_RETAINED_BYTES
                 if disk_mb := self._arguments.disk_mb:
                     max_bytes = int(disk_mb * 1e6 * RETAINED_SHARE_OF_DISK) - table.pinned_bytes
@@ -250,8 +256,8 @@ class Ledger(StoreCluster):
                     self.time_ms, min(max_bytes, DEFAULT_RETAINED_BYTES), 2**62, 4096
                 )
 
-    async def _read_payloads(self, digests: list[bytes]) -> None:
-        assert None not in await self.client.get_blobs(digests)
+    async def _read_payloads(self, samples: list[Sample]) -> None:
+        assert None not in await self.client.get_payloads(samples)
 
     def _serve_feed(self, node_index: int, request: Request) -> None:
         self.time_ms = int(time.monotonic() * 1000 * REGISTRY_STEP_S / self._arguments.step_s)

@@ -281,7 +281,7 @@ class Scenario:
         cell, invoked_at = self.cells[cell_index], time.monotonic()
         records = await read_samples(cell.ledger, cell.blobs, sample_ids)
         live = [r for r in records if r and r.payload_digest and not r.state.is_terminal]
-        payloads = await cell.blobs.get_blobs([record.payload_digest for record in live])
+        payloads = await cell.blobs.get_payloads(live)
         unreadable_ids = [
             record.sample_id
             for record, payload in zip(live, payloads, strict=True)

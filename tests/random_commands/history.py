@@ -343,6 +343,9 @@ class History:
             segments,
             claimed_score=self.rng.choice([None, 0.0, 1.0, 1.0, 1.0]),
         )
+        if self.draw_bool(0.5):
+            reveal.bundle_digest = hash_text(f"bundle {lease.sample_id // 6}")
+            reveal.bundle_size, reveal.payload_offset = 6000, lease.sample_id % 6 * 1000
         if self.draw_bool(0.05):
             run_id = self.logs[session.cell_index].cell.run_id
             self.delayed.append((session.cell_index, c.Intake([reveal]), run_id))

@@ -79,7 +79,8 @@ class GatewayProcess:
                 pending.append(future)
                 if is_reveal:
                     reveal = replace(operation, receipts=[])
-                    self._intake.submit_reveal(reveal, b"payload", future.set_result)
+                    payload = reveal.payload_digest.ljust(reveal.payload_size)
+                    self._intake.submit_reveal(reveal, payload, future.set_result)
                 elif isinstance(operation, UpdateSessions):
                     self._submit_demand(operation, future)
                 else:

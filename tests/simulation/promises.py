@@ -40,6 +40,7 @@ class PromiseChecker:
         self.claimed_worker_ids: list[int] = []
         self._counters = world.counters
         self._count_copies = count_copies
+        self._blob_digests: dict[int, bytes] = {}
         self._max_lag = 0
         self._hosts = world.hosts
         # By sample ID and `is_audit`: the verdicts and their hosts; the checks that hold a worker.
@@ -157,7 +158,9 @@ class PromiseChecker:
 
     def _check_acknowledgement(self, reveal: RevealSample) -> None:
         sample_id = reveal.sample_id
-        require(self._count_copies(reveal.payload_digest) >= 2, "P1: acknowledged with one copy")
+        digest = self._blob_digests[sample_id] = reveal.bundle_digest or reveal.payload_digest
+        self._counters["sample acknowledged in a bundle"] += bool(reveal.bundle_digest)
+        require(self._count_copies(digest) >= 2, "P1: acknowledged with one copy")
         require(self._commitments.get(sample_id) == reveal.commitment, "P2a: no matching commit")
         lag = self.version - self._leases[sample_id].version
         require(lag <= self._max_lag, f"P2d: acknowledged with lag {lag}")
@@ -275,7 +278,7 @@ class PromiseChecker:
 
     def _check_payloads(self, sample_ids: list[int]) -> None:
         for sample_id in sample_ids:
-            copy_count = self._count_copies(self.acknowledged_digests[sample_id])
+            copy_count = self._count_copies(self._blob_digests[sample_id])
             require(
                 copy_count >= 2, f"P1: sample {sample_id} is needed and has {copy_count} copies"
             )

@@ -38,6 +38,7 @@ RARE_PATHS = {
     "refused: superseded",
     "refused: unknown_client",
     "reveal beside an ordered command",
+    "sample acknowledged in a bundle",
     "seal repeated",
     "snapshot chunk fetched",
     "snapshot installed",

@@ -468,12 +468,14 @@ def check_invariants(state):
         for key in batch.sample_ids
         if key not in state.batches.prepared_ids
     ]
-    pins = Counter(s.payload_digest for s in needed if s.payload_digest)
+    pins = Counter(s.blob_digest for s in needed if s.payload_digest)
     checks = [*state.verification.rescores.values(), *state.verification.audits.values()]
-    pins.update(check.sample.payload_digest for check in checks if check.sample)
+    pins.update(check.sample.blob_digest for check in checks if check.sample)
     for digest, count in pins.items():
         assert digest in state.blobs.pinned
         assert state.blobs.extra_pin_counts.get(digest, 0) == count - 1
+    assert state.blobs.unused_sizes.keys() <= pins.keys()
+    assert state.blobs.unused_bytes == sum(state.blobs.unused_sizes.values())
     segments = state.blobs.retention_segments
     segment_keys = [(digest, key) for key in segments for digest in segments[key]]
     assert sorted(segment_keys) == sorted(state.blobs.retained.items())

@@ -20,11 +20,12 @@ from rollex.ledger.blobstore.server import StoreOptions, run_store
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replica_protocol import DONE, REQUEST_HEADER, Method, NodeStatus
 from rollex.ledger.client.store_connection import StoreConnection
-from rollex.protocol.blobs import Upload
+from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.envelopes import decode_log_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import LedgerPosition
+from rollex.protocol.samples import Sample
 from rollex.storage.disk import Disk
 from rollex.storage.page_cache import PageCacheReader
 from rollex.transport.frames import Buffer
@@ -64,7 +65,7 @@ def fail_reads(path: Path | None = None, offsets: range = range(2**62)) -> Itera
 
     with (
         mock.patch.object(os, "pread", read_or_fail),
-        mock.patch.object(PageCacheReader, "read_range", return_value=None),
+        mock.patch.object(PageCacheReader, "read_into", return_value=False),
     ):
         yield failed_offsets
 
@@ -221,6 +222,11 @@ class StoreCluster:
 
 def create_blobs(count: int, size: int = 5000) -> list[bytes]:
     return [os.urandom(size) for _ in range(count)]
+
+
+def create_sample(payload: bytes, sample_id: int = 1, **fields) -> Sample:
+    digest, size = compute_digest(payload), len(payload)
+    return Sample(sample_id, *[0] * 7, payload_digest=digest, payload_size=size, **fields)
 
 
 def get_receipt_nodes(upload: Upload) -> set[int]:

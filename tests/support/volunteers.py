@@ -114,6 +114,13 @@ class MemoryStores(MemoryBlobs):
     async def get_blobs(self, digests, **_options):
         return await super().get_blobs(digests)
 
+    async def get_payloads(self, samples, **options):
+        blobs = await self.get_blobs([sample.blob_digest for sample in samples], **options)
+        return [
+            blob and (blob[s.payload_offset :][: s.payload_size] if s.bundle_digest else blob)
+            for s, blob in zip(samples, blobs, strict=True)
+        ]
+
 
 async def create_inline_runner(run, runner_type=InlineRunner, **options):
     plugins = load_policy(run.policy), load_environment(run.environment)

@@ -122,7 +122,7 @@ async def _complete_backup(
     payloads, deleted_digests = await read_check_payloads(clients, [state, *remote_states])
     checks = (entry for each in (state, *remote_states) for entry in list_lasting_checks(each.cell))
     suspected = (sample for _, check, sample in checks if check.is_suspected)
-    if keeps_suspicions and any(sample.payload_digest in deleted_digests for sample in suspected):
+    if keeps_suspicions and any(sample.blob_digest in deleted_digests for sample in suspected):
         raise SourceChangedError("a pending mismatch was decided before its payload was read")
     # Before the completion, which drops the oldest backup: this one may yet fail.
     await write_checkpoint_record(config, clients.ledger, state.root)
@@ -176,11 +176,12 @@ async def _copy_states(
 async def read_check_payloads(
     clients: Clients, states: list[State]
 ) -> tuple[dict[bytes, bytes], set[bytes]]:
-    """Return them by digest, and the deleted ones. Nothing pins one once its check has a result."""
+    """Return their bundles by digest, and the deleted ones. A check's pin ends with its result."""
     payloads, deleted_digests = {}, set()
     for cell, state in zip(clients.cells, states, strict=True):
         samples = (sample for _, _, sample in list_lasting_checks(state.cell))
-        sizes = {sample.payload_digest: sample.payload_size for sample in samples}
+        pinned = state.cell.blobs.pinned
+        sizes = {s.blob_digest: pinned.get_shard(s.blob_digest)[s.blob_digest] for s in samples}
         for digests in filter(None, group_digests(sizes)):
             found = await read_deletable_blobs(
                 cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S

@@ -15,7 +15,7 @@ from rollex.environments.interface import VersionedEnvironment
 from rollex.environments.references import expand_problem
 from rollex.execution.interface import UseVersion
 from rollex.execution.pool import PoolOptions, ProcessRunner
-from rollex.ledger.client.samples import read_deletable_blobs
+from rollex.ledger.client.samples import read_unmerged_payloads
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import Verdict
 from rollex.protocol.errors import CorruptDataError, RollexError, UnavailableError
@@ -42,9 +42,7 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
     view = await get_run_view(clients.ledger)
     run, sample = view.run.description, evidence.sample
     _verify_authorship(run, ban.public_key, evidence)
-    [payload] = await read_deletable_blobs(
-        cell.ledger, cell.blobs, [sample.payload_digest], timeout_s=ADMIN_TIMEOUT_S
-    )
+    [payload] = await read_unmerged_payloads(cell.ledger, cell.blobs, [sample])
     if payload is None:
         raise CorruptDataError(
             f"no store holds the payload of sample {sample.sample_id}; under "

@@ -196,7 +196,7 @@ async def _find_missing_blobs(clients: Clients, states: list[State]) -> dict[byt
     """Return the kind of each, by digest."""
     missing = {}
     for cell, state in zip(clients.cells, states, strict=True):
-        payloads = {sample.payload_digest for sample in state.cell.samples}
+        payloads = {sample.blob_digest for sample in state.cell.samples}
         for digests in filter(None, group_digests(list_needed_blobs(state))):
             found = await cell.blobs.get_blobs(digests, is_bulk=True, timeout_s=READ_TIMEOUT_S)
             for digest in (key for key, data in zip(digests, found, strict=True) if data is None):

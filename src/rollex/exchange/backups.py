@@ -101,7 +101,7 @@ def _reduce_cell(root: RootState, cell: CellState, deleted_digests: Container[by
     kept_check_ids = {
         CheckId(is_audit, sample.sample_id)
         for is_audit, _, sample in list_lasting_checks(cell)
-        if sample.payload_digest not in deleted_digests
+        if sample.blob_digest not in deleted_digests
         and (not is_audit or versions >= {sample.version, *(s.version for s in sample.segments)})
     }
     end_work_in_flight(cell, UndecidedCause.RESTORE, kept_check_ids=kept_check_ids)

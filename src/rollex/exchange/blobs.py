@@ -1,14 +1,21 @@
 """Which blobs the stores must hold, and which receipts prove that they do."""
 
 import sys
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from itertools import islice
 
 from msgspec import Struct, field
 
 from rollex.exchange.tables import DigestMap
-from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, REQUIRED_COPY_COUNT, Receipt, Upload
+from rollex.protocol.blobs import (
+    BULK_RECEIPT_LIFETIME_MS,
+    REQUIRED_COPY_COUNT,
+    Receipt,
+    StoredPayload,
+    Upload,
+)
 from rollex.protocol.errors import Reason, RefusedError
 
 # Bounds memory while the store that follows the table is paused.
@@ -38,7 +45,7 @@ def is_receipt_revoked(expires_at_ms: int, revoked_at_ms: int) -> bool:
 class BlobTable(Struct, dict=True):
     """Replicated state. A live blob is in `pinned`, `retained`, `bundles` or `permanent`.
 
-    They are independent, because samples with identical payloads share one blob.
+    They are independent, because the samples of one bundle are released at different times.
     """
 
     # Node index to the only incarnation whose receipts are valid.
@@ -47,18 +54,23 @@ class BlobTable(Struct, dict=True):
     pinned: DigestMap[int] = field(default_factory=DigestMap)
     # Digest to the number of pins beyond the first.
     extra_pin_counts: dict[bytes, int] = field(default_factory=dict)
+    # Digest of a pinned bundle to the size of its refused and released payloads.
+    unused_sizes: dict[bytes, int] = field(default_factory=dict)
+    unused_bytes: int = 0
     # Digest to the key of its segment.
     retained: DigestMap[int] = field(default_factory=DigestMap)
     # Segments map a digest to (size, time of retention in ms). Both levels are oldest first.
     retention_segments: dict[int, dict[bytes, tuple[int, int]]] = field(default_factory=dict)
     last_segment_key: int = 0
     retained_count: int = 0
-    # Digest to size. A bundle holds older retained payloads, and counts in `retained_bytes`.
+    # Digest to size. A page's bundle has its retained payloads, and counts in `retained_bytes`.
     bundles: dict[bytes, int] = field(default_factory=dict)
     # Archive page to (digests of its bundles, time of retention in ms), oldest first.
     bundled_pages: dict[int, tuple[list[bytes], int]] = field(default_factory=dict)
-    # Every payload whose time of retention is before this is in a bundle.
+    # Every payload whose time of retention is before this is in a page's bundle.
     bundled_until_ms: int = 0
+    # The time of retention of the latest blob that `retained` has lost.
+    evicted_until_ms: int = 0
     # Digest to size.
     permanent: dict[bytes, int] = field(default_factory=dict)
     pinned_bytes: int = 0
@@ -113,32 +125,64 @@ class BlobTable(Struct, dict=True):
                 times_ms[digest] = time_ms
                 self._record_change(digest, _DELETED)
 
-    def pin(self, digest: bytes, size: int) -> None:
-        """Keep the blob until `unpin` has been called once for every call of `pin`."""
+    def pin(self, digest: bytes, size: int, count: int = 1) -> None:
+        """Add `count` pins. The blob stays until `unpin` has been called once for each."""
         pinned = self.pinned.get_shard(digest)
-        if digest in pinned:
-            self.extra_pin_counts[digest] = self.extra_pin_counts.get(digest, 0) + 1
-            return
-        pinned[digest] = size
-        self.pinned_bytes += size
-        self._record_change(digest, _PINNED)
+        if digest not in pinned:
+            pinned[digest] = size
+            self.pinned_bytes += size
+            self._record_change(digest, _PINNED)
+            count -= 1
+        if count:
+            self.extra_pin_counts[digest] = self.extra_pin_counts.get(digest, 0) + count
+
+    def pin_payloads(self, digest: bytes, size: int, count: int, payload_bytes: int) -> None:
+        """Pin a bundle for `count` of its payloads, which have `payload_bytes` together."""
+        previous_bytes = self.unused_sizes.get(digest, 0)
+        is_pinned = digest in self.pinned.get_shard(digest)
+        self.pin(digest, size, count)
+        if unused_bytes := max(0, (previous_bytes if is_pinned else size) - payload_bytes):
+            self.unused_sizes[digest] = unused_bytes
+        elif previous_bytes:
+            del self.unused_sizes[digest]
+        self.unused_bytes += unused_bytes - previous_bytes
+
+    def unpin_payloads(
+        self, samples: Sequence[StoredPayload], time_ms: int, *, retain: bool
+    ) -> None:
+        """Release the pin of each sample on its bundle."""
+        digests, unused_sizes, added_bytes = [], self.unused_sizes, 0
+        for sample in samples:
+            if digest := sample.bundle_digest:
+                unused_sizes[digest] = unused_sizes.get(digest, 0) + sample.payload_size
+                added_bytes += sample.payload_size
+            digests.append(digest or sample.payload_digest)
+        self.unused_bytes += added_bytes
+        self.unpin_blobs(digests, time_ms, retain=retain)
 
     def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
         self.unpin_blobs([digest], time_ms, retain=retain)
 
     def unpin_blobs(self, digests: list[bytes], time_ms: int, *, retain: bool) -> None:
         """Release one pin each. With `retain`, a blob stays until `enforce_retention` evicts it."""
-        sizes, unpinned_digests, extra_pin_counts = [], [], self.extra_pin_counts
+        counts = Counter(digests)
+        digests, sizes, unpinned_digests, extra_pin_counts = (
+            [*counts],
+            [],
+            [],
+            self.extra_pin_counts,
+        )
         for digest, pinned in self.pinned.pair_with_shards(digests):
-            if digest in extra_pin_counts:
-                size = pinned[digest]
-                if extra_pin_count := extra_pin_counts.pop(digest) - 1:
-                    extra_pin_counts[digest] = extra_pin_count
-            else:
-                size = pinned.pop(digest)
-                self.pinned_bytes -= size
+            sizes.append(pinned[digest])
+            pin_count = 1 + extra_pin_counts.pop(digest, 0) - counts[digest]
+            if pin_count > 1:
+                extra_pin_counts[digest] = pin_count - 1
+            elif pin_count == 0:
+                self.pinned_bytes -= pinned.pop(digest)
+                self.unused_bytes -= self.unused_sizes.pop(digest, 0)
                 unpinned_digests.append(digest)
-            sizes.append(size)
+            elif pin_count < 0:
+                raise KeyError(f"blob {digest.hex()} has fewer than {counts[digest]} pins")
         if retain:
             self.retain_blobs(digests, sizes, time_ms)
             self._record_changes(dict.fromkeys(unpinned_digests, _KEPT))
@@ -179,11 +223,6 @@ class BlobTable(Struct, dict=True):
             self.retained_bytes += sizes[digest]
             self._record_change(digest, self.get_state(digest))
 
-    def find_oldest_retention_ms(self) -> int | None:
-        """Return the time of retention of the oldest payload outside the bundles, if any."""
-        segments = self.retention_segments.values()
-        return next((since_ms for segment in segments for _, since_ms in segment.values()), None)
-
     def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int, limit: int) -> bool:
         """Evict up to `limit` of the oldest excess blobs; return whether the limit was reached."""
         cutoff_ms = time_ms - max_age_ms
@@ -206,6 +245,14 @@ class BlobTable(Struct, dict=True):
         ):
             return _KEPT
         return _DELETED
+
+    def find_size(self, digest: bytes) -> int | None:
+        """Return the size of a blob of payloads, or None if it is deleted."""
+        if (size := self.pinned.get_shard(digest).get(digest)) is not None:
+            return size
+        if (key := self.retained.get_shard(digest).get(digest)) is not None:
+            return self.retention_segments[key][digest][0]
+        return self.permanent.get(digest)
 
     def take_changes(self) -> dict[bytes, BlobState] | None:
         """Return the state of each blob that has changed since the previous call.
@@ -250,6 +297,7 @@ class BlobTable(Struct, dict=True):
                     break
                 retained_bytes -= size
                 evicted_digests.append(digest)
+                self.evicted_until_ms = since_ms
             self.retained_bytes = retained_bytes
             self.retained_count -= len(evicted_digests)
             for digest, retained in self.retained.pair_with_shards(evicted_digests):

@@ -10,6 +10,7 @@ from prometheus_client import Histogram
 from rollex.gateway.calls import CallTracker
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Intake
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
@@ -122,13 +123,16 @@ class IntakeQueue:
             await self._write_payloads(batch)
 
     async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
-        write = self._blobs.put_blobs(
-            [payload for _, payload, _ in reveals],
-            digests=[operation.payload_digest for operation, _, _ in reveals],
-        )
+        """Write them as one bundle. A bundle of one payload has that payload's digest."""
+        bundle = b"".join([payload for _, payload, _ in reveals])
+        digest = compute_digest(bundle) if len(reveals) > 1 else b""
+        write = self._blobs.put_blobs([bundle], digests=[digest or reveals[0][0].payload_digest])
         upload = await self.store_calls.track_call(write)
-        for operation, _, _ in reveals:
-            operation.receipts = upload.receipts
+        offset = 0
+        for operation, payload, _ in reveals:
+            operation.receipts, operation.bundle_digest = upload.receipts, digest
+            operation.bundle_size, operation.payload_offset = len(bundle), offset
+            offset += len(payload)
         stored: list[_PendingOperation] = [
             (reveal[0], partial(self._finish_reveal, reveal)) for reveal in reveals
         ]

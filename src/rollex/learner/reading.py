@@ -29,7 +29,7 @@ class SampleReader:
         return await self._decode_samples(records, payloads)
 
     async def read_sealed_samples(self, records: list[SampleRecord]) -> list[TrainingSample]:
-        payloads = await self._blobs.get_blobs([record.payload_digest for record in records])
+        payloads = await self._blobs.get_payloads(records)
         if None in payloads:
             sample_id = records[payloads.index(None)].sample_id
             raise CorruptDataError(f"no store holds the payload of sealed sample {sample_id}")

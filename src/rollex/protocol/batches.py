@@ -42,6 +42,13 @@ class SampleRecord(Struct, frozen=True, array_like=True, gc=False):
     # Read them as `TrainingSample.score_status` and `TrainingSample.reward_components`.
     score_status_code: int = 0
     encoded_components: bytes = b""
+    # As in `Sample`.
+    bundle_digest: bytes = b""
+    payload_offset: int = 0
+
+    @property
+    def blob_digest(self) -> bytes:
+        return self.bundle_digest or self.payload_digest
 
 
 class SampleCounts(Struct, frozen=True, array_like=True):

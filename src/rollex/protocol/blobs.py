@@ -1,5 +1,7 @@
 """References to content-addressed blobs and the receipts that prove them durable."""
 
+from typing import Protocol
+
 from blake3 import blake3
 from msgspec import Struct
 
@@ -28,6 +30,21 @@ class Upload(Struct, frozen=True, array_like=True):
 
     blobs: list[tuple[Digest, int]]
     receipts: list[Receipt]
+
+
+class StoredPayload(Protocol):
+    """A sample's payload is a range of a *bundle*: a blob of concatenated payloads."""
+
+    @property
+    def blob_digest(self) -> bytes: ...
+    @property
+    def bundle_digest(self) -> bytes: ...
+    @property
+    def payload_offset(self) -> int: ...
+    @property
+    def payload_size(self) -> int: ...
+    @property
+    def payload_digest(self) -> bytes: ...
 
 
 def get_receipt_lifetime_ms(*, is_bulk: bool) -> int:

@@ -110,6 +110,10 @@ class RevealSample(_Operation):
     has_old_format: bool = False
     # See `compute_generation_digest`. None unless volunteer checks are enabled.
     generation_digest: Digest | None = None
+    # The blob that `receipts` cover, unless that is the payload alone.
+    bundle_digest: bytes = b""
+    bundle_size: int = 0
+    payload_offset: int = 0
 
 
 class ReleaseLeases(_Operation):

@@ -56,6 +56,8 @@ def reduce_record(sample: Sample) -> Sample:
         leased_at_ms=0,
         payload_digest=b"",
         payload_size=0,
+        bundle_digest=b"",
+        payload_offset=0,
         noise_key=b"",
         encoded_components=b"",
     )

@@ -99,6 +99,13 @@ class Sample(Struct, array_like=True, gc=False):
     # Of the vote that set `reward`. See `rollex.protocol.scores`.
     score_status_code: int = 0
     encoded_components: bytes = b""
+    # The blob that holds the payload. Empty if that holds nothing else, as in 0.6.0 and earlier.
+    bundle_digest: bytes = b""
+    payload_offset: int = 0
+
+    @property
+    def blob_digest(self) -> bytes:
+        return self.bundle_digest or self.payload_digest
 
     @property
     def newest_version(self) -> int:

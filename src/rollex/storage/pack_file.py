@@ -22,7 +22,7 @@ from rollex.protocol.errors import RollexError
 from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
 from rollex.storage.missing_files import check_file_linked
-from rollex.storage.page_cache import PageCacheReader
+from rollex.storage.page_cache import MAX_CACHED_READ_BYTES, PageCacheReader
 
 PACK_FORMAT = 2
 BLOCK_BYTES = 4096
@@ -46,10 +46,13 @@ class Location(Struct, gc=False):
 
     def read_cached_blob(self, digest: bytes, cache: PageCacheReader) -> Blob | None:
         """Like `read_blob`, but return None rather than raise an error or wait for the disk."""
-        data = cache.read_range(self.pack.descriptor, self.size, self.offset)
-        return None if data is None else self._verify_blob(digest, data)
+        if self.size > MAX_CACHED_READ_BYTES:
+            return None
+        data = memoryview(bytearray(self.size))
+        is_read = cache.read_into(self.pack.descriptor, data, self.offset)
+        return self._verify_blob(digest, data) if is_read else None
 
-    def _verify_blob(self, digest: bytes, data: bytes) -> Blob | None:
+    def _verify_blob(self, digest: bytes, data: bytes | memoryview) -> Blob | None:
         blob = Blob(digest, self.checksum, self.flags, data)
         return blob if blob.is_intact() else None
 

@@ -6,12 +6,10 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from rollex.storage.blob_batch import MAX_READ_BYTES, Blob
+from rollex.storage.blob_ranges import BlobRange, RangeStatus
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
 from rollex.storage.page_cache import PageCacheReader
-
-# A cached blob up to this size is read on the event loop, which costs less than a thread switch.
-MAX_INLINE_BLOB_BYTES = 128 * 2**10
 
 
 class ReadResult(Struct):
@@ -38,7 +36,7 @@ class PackReader:
         self._directory = directory
         self._on_corrupt = on_corrupt
         self._is_needed = is_needed
-        self._cache = PageCacheReader(MAX_INLINE_BLOB_BYTES)
+        self._cache = PageCacheReader()
         self._chunk_read_lock = asyncio.Lock()
 
     async def read_blobs(self, digests: Sequence[bytes], required_flags: int = 0) -> ReadResult:
@@ -69,6 +67,33 @@ class PackReader:
         if uncached:
             await self._read_from_disk(uncached, result)
         return result
+
+    async def read_ranges(self, ranges: list[BlobRange], *, tests_checksums: bool) -> memoryview:
+        """Return the reply that `blob_ranges` describes. A range outside its blob is absent.
+
+        The whole blob is read and tested only with `tests_checksums`, or if a range is not cached.
+        """
+        reply = memoryview(bytearray(len(ranges) + sum([size for _, _, size in ranges])))
+        end, whole_digest, whole = len(ranges), b"", ReadResult(0)
+        for index, (digest, offset, size) in enumerate(ranges):
+            target, location = reply[end : end + size], self._directory.find_location(digest)
+            if not (
+                location is not None
+                and not tests_checksums
+                and offset + size <= location.size
+                and self._cache.read_into(
+                    location.pack.descriptor, target, location.offset + offset
+                )
+            ):
+                if digest != whole_digest:
+                    whole_digest, whole = digest, await self.read_blobs([digest])
+                if not whole.blobs or offset + size > len(whole.blobs[0].data):
+                    is_unreadable = bool(whole.unreadable_digests)
+                    reply[index] = RangeStatus.UNREADABLE if is_unreadable else RangeStatus.ABSENT
+                    continue
+                target[:] = memoryview(whole.blobs[0].data)[offset : offset + size]
+            end += size
+        return reply[:end]
 
     async def _read_from_disk(
         self, requests: list[tuple[bytes, Location]], result: ReadResult

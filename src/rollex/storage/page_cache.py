@@ -5,6 +5,9 @@ They call the C library, since portable builds of Python lack `os.RWF_NOWAIT`.
 
 import ctypes
 
+# Up to this size, a read on the event loop costs less than a thread switch.
+MAX_CACHED_READ_BYTES = 2**20
+
 _RWF_NOWAIT = 8
 
 # The call must release the GIL, or a burst of reads would stall the threads that commit puts.
@@ -15,19 +18,16 @@ if _preadv2 is not None:
 
 
 class PageCacheReader:
-    """Reads up to `max_bytes` at a time. It belongs to one thread."""
+    """It belongs to one thread."""
 
-    def __init__(self, max_bytes: int) -> None:
-        buffer = ctypes.create_string_buffer(max_bytes)
-        self._buffer = memoryview(buffer)
+    def __init__(self) -> None:
         # A `struct iovec`: an address and a size.
-        self._vector = (ctypes.c_size_t * 2)(ctypes.addressof(buffer))
+        self._vector = (ctypes.c_size_t * 2)()
 
-    def read_range(self, descriptor: int, size: int, offset: int) -> bytes | None:
-        """Return None rather than raise an error, return fewer bytes or wait for the disk."""
-        if _preadv2 is None or size > len(self._buffer):
-            return None
-        self._vector[1] = size
-        if _preadv2(descriptor, self._vector, 1, offset, _RWF_NOWAIT) != size:
-            return None
-        return self._buffer[:size].tobytes()
+    def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> bool:
+        """Fill `buffer`. Return False rather than raise an error or wait for the disk."""
+        if _preadv2 is None or not 0 < len(buffer) <= MAX_CACHED_READ_BYTES:
+            return False
+        self._vector[0] = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        self._vector[1] = len(buffer)
+        return bool(_preadv2(descriptor, self._vector, 1, offset, _RWF_NOWAIT) == len(buffer))

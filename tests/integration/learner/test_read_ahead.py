@@ -47,7 +47,10 @@ async def test_next_step_is_read_but_not_sealed_while_the_trainer_computes(monke
     harness = await create_harness(80)
     await harness.collect_samples()
     await wait_for_claimed(harness, 32)
-    assert (harness.state.state_counts[SampleState.CONSUMED], harness.state.prepared_ids) == (
+    assert (
+        harness.state.state_counts[SampleState.CONSUMED],
+        harness.state.batches.prepared_ids,
+    ) == (
         32,
         {},
     )
@@ -116,8 +119,8 @@ async def test_step_with_spare_capacity_does_not_claim_before_each_seal():
     harness.deliver_samples(harness.lease_tasks(32))
     claim_indexes, sample_count = [], 0
     async for batch in harness.learner.stream_batches(seal_size=4):
-        await wait_until(lambda: not harness.state.complete_sample_count)
-        claim_indexes.append(harness.state.last_claims[0][0])
+        await wait_until(lambda: not harness.state.batches.complete_sample_count)
+        claim_indexes.append(harness.state.batches.last_claims[0][0])
         sample_count += len(batch.samples)
         if len(claim_indexes) == 4:
             harness.deliver_samples([late_lease])

@@ -20,6 +20,7 @@ from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.records import Run
 from rollex.weights.cache.sources import BlobSource
+from tests.support.stores import create_sample
 
 HEALTHY = NodeStatus(0, "follower")
 
@@ -81,8 +82,9 @@ async def test_read_of_a_stored_and_a_deleted_blob_times_out(cluster):
 
 
 async def test_verifier_reads_the_payloads_beside_a_deleted_one(cluster):
-    digests = [*cluster.pin_upload(await cluster.client.put_blobs([b"stored"])), bytes(32)]
-    ledger = Mock(query=AsyncMock(side_effect=lambda query: query.digests[1:]))
-    samples = [Mock(payload_digest=digest) for digest in digests]
+    cluster.pin_upload(await cluster.client.put_blobs([b"stored"]))
+    samples = [create_sample(b"stored", 1), create_sample(b"deleted", 2)]
+    deleted = {samples[1].payload_digest}
+    ledger = Mock(query=AsyncMock(side_effect=lambda query: [*deleted.intersection(query.digests)]))
     async with asyncio.timeout(30):
         assert await read_check_payloads(ledger, cluster.client, samples) == [b"stored", None]

@@ -8,10 +8,10 @@ import pytest
 
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.samples import read_live_payloads
-from rollex.ledger.client.store_connection import PROBE_INTERVAL_S, StoreConnection
+from rollex.ledger.client.store_connection import PROBE_INTERVAL_S, SLOW_LATENCY_S, StoreConnection
 from rollex.protocol.errors import UnavailableError
 from tests.support.slow_link import SlowLink
-from tests.support.stores import SECURITY, create_blobs, store_everywhere
+from tests.support.stores import SECURITY, create_blobs, create_sample, store_everywhere
 from tests.support.waiting import wait_until
 
 BLOB_BYTES = 500_000
@@ -33,9 +33,9 @@ async def client(cluster, link):
 async def test_upload_on_a_slow_link_is_sent_to_each_store_once(link, client, monkeypatch):
     start_put, puts = StoreConnection.start_put, []
 
-    def record_put(store, parts, on_reply):
+    def record_put(store, *arguments):
         puts.append(store)
-        start_put(store, parts, on_reply)
+        start_put(store, *arguments)
 
     monkeypatch.setattr(StoreConnection, "start_put", record_put)
     await client.put_blobs(create_blobs(1, BLOB_BYTES), is_bulk=True, timeout_s=60)
@@ -82,10 +82,10 @@ async def test_probe_does_not_shorten_the_timeout_of_a_distant_store(cluster, cl
 
 async def test_finished_read_does_not_wait_for_a_slow_ledger(cluster, client):
     blobs = create_blobs(1, BLOB_BYTES)
-    [digest] = await store_everywhere(cluster, blobs)
+    await store_everywhere(cluster, blobs)
     ledger = Mock(query=Mock(side_effect=lambda *_, **__: asyncio.Future()))
     async with asyncio.timeout(20):
-        assert await read_live_payloads(ledger, client, [Mock(payload_digest=digest)]) == blobs
+        assert await read_live_payloads(ledger, client, [create_sample(blobs[0])]) == blobs
     ledger.query.assert_called_once()
 
 
@@ -99,3 +99,15 @@ async def test_read_is_hedged_if_only_one_store_has_a_slow_link(cluster, link, m
         assert await client.get_blobs([bytes(32)]) == [None]
         assert await client.get_blobs(digests) == blobs
     assert link.byte_count < BLOB_BYTES / 2
+
+
+async def test_slow_store_gets_no_backlog_of_completed_puts(cluster, link):
+    link.bytes_per_s = 50_000
+    addresses = [await link.open_proxy(cluster.addresses[0]), *cluster.addresses[1:]]
+    with contextlib.closing(BlobClient(addresses, SECURITY)) as client:
+        slow_store = client._writers[False][0]
+        await client.put_blobs(create_blobs(1, 10 * BLOB_BYTES))
+        await asyncio.sleep(SLOW_LATENCY_S)
+        for _ in range(20):
+            await client.put_blobs(create_blobs(1, BLOB_BYTES))
+        assert slow_store._unanswered_bytes < 11 * BLOB_BYTES

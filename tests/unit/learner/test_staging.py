@@ -121,7 +121,7 @@ async def test_bundles_of_one_page_may_outlast_their_receipts(monkeypatch):
     ]
     read_blobs = AsyncMock(side_effect=lambda _ledger, _blobs, digests: [b"data"] * len(digests))
     monkeypatch.setattr(compactor, "fetch_page", AsyncMock(return_value=samples))
-    monkeypatch.setattr(compactor, "read_retained_blobs", read_blobs)
+    monkeypatch.setattr(compactor, "read_unmerged_payloads", read_blobs)
     ledger, bundles = MemoryLedger(), []
 
     async def submit_command(command, **options):

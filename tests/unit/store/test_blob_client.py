@@ -22,7 +22,7 @@ async def test_put_that_is_cancelled_as_its_receipts_arrive_is_cancelled(
 ) -> None:
     callbacks: list[ReplyCallback] = []
     monkeypatch.setattr(
-        StoreConnection, "start_put", lambda _store, _parts, on_reply: callbacks.append(on_reply)
+        StoreConnection, "start_put", lambda _store, _parts, on_reply, _: callbacks.append(on_reply)
     )
     with (
         listen_silently() as address,

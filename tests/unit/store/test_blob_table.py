@@ -5,6 +5,7 @@ from rollex.exchange import blobs
 from rollex.exchange.blobs import BlobState, BlobTable
 from rollex.protocol.blobs import Receipt
 from rollex.protocol.errors import Reason, RefusedError
+from tests.support.stores import create_sample
 
 UNLIMITED = 10**12
 
@@ -122,3 +123,22 @@ def test_unpinning_a_list_counts_each_repeated_digest(retain):
     table.enforce_retention(0, max_bytes=0, max_age_ms=0, limit=10)
     expected = {b"a": BlobState.DELETED, b"b": BlobState.PINNED, b"c": BlobState.KEPT}
     assert table.take_changes() == (expected if retain else {})
+
+
+def test_bundle_stays_pinned_until_its_last_payload_is_released() -> None:
+    table, digest = BlobTable(), bytes(32)
+    samples = [create_sample(bytes(size), bundle_digest=digest) for size in (10, 20, 30)]
+    # A fourth payload of 40 bytes was refused.
+    table.pin_payloads(digest, 100, count=2, payload_bytes=30)
+    table.pin_payloads(digest, 100, count=1, payload_bytes=30)
+    assert (table.pinned_bytes, table.unused_bytes) == (100, 40)
+
+    table.unpin_payloads(samples[:2], 0, retain=True)
+    table.enforce_retention(0, max_bytes=0, max_age_ms=0, limit=10)
+    assert table.get_state(digest) is BlobState.PINNED
+    assert (table.pinned_bytes, table.unused_bytes, table.find_size(digest)) == (100, 70, 100)
+
+    table.unpin_payloads(samples[2:], 0, retain=True)
+    assert table.get_state(digest) is BlobState.KEPT
+    assert (table.pinned_bytes, table.unused_bytes, table.find_size(digest)) == (0, 0, 100)
+    assert not table.unused_sizes

@@ -17,10 +17,9 @@ def test_cached_range_is_read_without_pythons_flag(
             pytest.skip("the file system is not known to support RWF_NOWAIT")
         monkeypatch.delattr(os, "RWF_NOWAIT")
         monkeypatch.delattr(os, "preadv")
-        reader = PageCacheReader(max_bytes=4)
+        reader, buffer = PageCacheReader(), memoryview(bytearray(6))
 
-        assert reader.read_range(file.fileno(), 4, 2) == b"2345"
-        assert reader.read_range(file.fileno(), 0, 2) == b""
-        assert reader.read_range(file.fileno(), 5, 2) is None
-        assert reader.read_range(file.fileno(), 4, 8) is None
-        assert reader.read_range(-1, 4, 0) is None
+        assert reader.read_into(file.fileno(), buffer[1:5], 2)
+        assert buffer == b"\x002345\x00"
+        assert not reader.read_into(file.fileno(), buffer, 8)
+        assert not reader.read_into(-1, buffer, 0)

@@ -68,7 +68,7 @@ async def _read_batch(
     samples = await read_samples(ledger, blobs, sample_ids)
     checkpoint_version = (await ledger.query(GetStatus())).checkpoint_version or 0
     kept = [s for s in samples if s is not None and _must_have_payload(s, checkpoint_version)]
-    payloads = await blobs.get_blobs([sample.payload_digest for sample in kept])
+    payloads = await blobs.get_payloads(kept)
     digests = {
         sample.sample_id: compute_digest(payload)
         for sample, payload in zip(kept, payloads, strict=True)

@@ -1,6 +1,5 @@
 """Bans. The entry that records a ban also excludes every unconsumed sample of the worker."""
 
-from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXCLUDED
@@ -56,8 +55,8 @@ def ban_worker(
         ban.evidence = Evidence(sample, [], state.weights_hashes.get(sample.version, b""))
         # Before the exclusion unpins the payload. A very late verdict finds it deleted, and the
         # stores must not be asked to hold what none of them has.
-        if state.blobs.get_state(sample.payload_digest) is not BlobState.DELETED:
-            state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
+        if (size := state.blobs.find_size(sample.blob_digest)) is not None:
+            state.blobs.keep_forever(sample.blob_digest, size)
     ban.excluded_count = _exclude_samples(state, worker)
     if ban.cause is BanCause.OPERATOR:
         # A pending audit may still convict the worker.

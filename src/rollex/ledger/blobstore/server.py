@@ -27,6 +27,7 @@ from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.storage.blob_batch import BULK_FLAG, COUNT, Blob, decode_batch, encode_batch
+from rollex.storage.blob_ranges import decode_range_request
 from rollex.storage.disk import Disk, SynchronousDisk
 from rollex.storage.missing_files import FILE_CHECK_INTERVAL_S, MissingFileError
 from rollex.storage.pack_directory import PackDirectory
@@ -52,6 +53,7 @@ _logger = logging.getLogger(__name__)
 _ROLES_BY_METHOD: dict[int, tuple[Role, ...]] = {
     StoreMethod.PUT: (Role.GATEWAY, Role.LEARNER),
     StoreMethod.GET: LIMITED_ROLES,
+    StoreMethod.GET_RANGES: LIMITED_ROLES,
 }
 
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
@@ -125,7 +127,11 @@ class _Store:
         repairer = Repairer(self._inventory, maintenance, self._pacer, peers, options.security)
         server = RpcServer(
             options.security,
-            {StoreMethod.PUT: self._handle_put, StoreMethod.GET: self._handle_get},
+            {
+                StoreMethod.PUT: self._handle_put,
+                StoreMethod.GET: self._handle_get,
+                StoreMethod.GET_RANGES: self._handle_get_ranges,
+            },
             roles_by_method=_ROLES_BY_METHOD,
         )
         await server.listen(options.listen_address)
@@ -193,6 +199,13 @@ class _Store:
                     raise RefusedError(Reason.UNAVAILABLE, detail)
             request.reply(COUNT.pack(answered_count), *encode_batch(result.blobs))
         _READ_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
+
+    async def _handle_get_ranges(self, request: Request) -> None:
+        ranges, tests_checksums = decode_range_request(request.body)
+        async with request.connection.reserve_large_reply():
+            reply = await self._reader.read_ranges(ranges, tests_checksums=tests_checksums)
+            request.reply(reply)
+        _READ_BYTES.inc(len(reply) - len(ranges))
 
     async def _follow_feed(self) -> None:
         options = self._options

@@ -8,15 +8,17 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
-from typing import Self, TypeVar
+from typing import Generic, NamedTuple, Self, TypeVar
 
 import msgspec
 
+from rollex.ledger.client.payload_ranges import PayloadReader
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.blobs import (
     DIGEST_BYTES,
     REQUIRED_COPY_COUNT,
     Receipt,
+    StoredPayload,
     Upload,
     compute_digest,
     get_receipt_lifetime_ms,
@@ -54,9 +56,19 @@ MAX_RETRY_DELAY_S = 0.25
 STALLED_READ_INTERVAL_S = 1.0
 
 T = TypeVar("T")
+_Key = TypeVar("_Key")
 
 _logger = logging.getLogger(__name__)
 _receipt_decoder = msgspec.msgpack.Decoder(Receipt)
+
+
+class _Read(NamedTuple, Generic[_Key]):
+    """`read_store` adds to `found`, and raises an error unless the store lacks the other keys."""
+
+    read_store: Callable[[StoreConnection, list[_Key]], Awaitable[None]]
+    found: dict[_Key, bytes]
+    is_bulk: bool = False
+    is_public: bool = False
 
 
 class BlobClient:
@@ -124,26 +136,26 @@ class BlobClient:
         """
         distinct = [digest for digest in dict.fromkeys(digests) if len(digest) == DIGEST_BYTES]
         step = _count_digests_per_bulk_read(max_blob_bytes) if is_bulk else SAMPLE_DIGESTS_PER_READ
-        offsets = range(0, len(distinct), step)
-        batches = (distinct[offset : offset + step] for offset in offsets)
+        batches = [distinct[offset : offset + step] for offset in range(0, len(distinct), step)]
         found: dict[bytes, bytes] = {}
-        flags, timeout = PUBLIC_FLAG * public_only, asyncio.timeout(timeout_s)
 
-        def report_progress() -> None:
-            self.read_progress_count += 1
-            if timeout_s is not None and not timeout.expired() and not readers.done():
-                timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+        async def read_store(store: StoreConnection, batch: list[bytes]) -> None:
+            async for blobs in store.iterate_blobs(batch, PUBLIC_FLAG * public_only, skipped=found):
+                for blob in blobs:
+                    data = bytes(blob.data)
+                    found[compute_digest(data)] = data
 
-        async def read_batches() -> None:
-            for batch in batches:
-                backoff = Backoff(max_s=MAX_RETRY_DELAY_S)
-                while not await self._read_hedged(batch, is_bulk, flags, found, report_progress):
-                    await backoff.sleep()
-
-        reader_count = min(len(offsets), MAX_CONCURRENT_READS_PER_CALL)
-        readers = asyncio.gather(*[read_batches() for _ in range(reader_count)])
-        await self._wait_for_result(readers, timeout, timeout_s)
+        await self._read_batches(_Read(read_store, found, is_bulk, public_only), batches, timeout_s)
         return [found.get(digest) for digest in digests]
+
+    async def get_payloads(
+        self, samples: Sequence[StoredPayload], *, timeout_s: float | None = None
+    ) -> list[bytes | None]:
+        """Return each payload, checked against its own digest, or None if every store lacks it."""
+        reader = PayloadReader(samples)
+        read = _Read(reader.read_store, reader.found)
+        await self._read_batches(read, reader.plan_batches(), timeout_s)
+        return list(map(reader.found.get, range(len(samples))))
 
     def exclude_store(self, node_index: int) -> Self:
         """Return a client with the same connections whose reads ask only the other stores."""
@@ -172,35 +184,50 @@ class BlobClient:
                 f"last error: {self._last_error}"
             ) from None
 
+    async def _read_batches(
+        self, read: _Read[_Key], batches: list[list[_Key]], timeout_s: float | None
+    ) -> None:
+        unread_batches, timeout = iter(batches), asyncio.timeout(timeout_s)
+
+        def report_progress() -> None:
+            self.read_progress_count += 1
+            if timeout_s is not None and not timeout.expired() and not readers.done():
+                timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+
+        async def read_batches() -> None:
+            for batch in unread_batches:
+                backoff = Backoff(max_s=MAX_RETRY_DELAY_S)
+                while not await self._read_hedged(read, batch, report_progress):
+                    await backoff.sleep()
+
+        reader_count = min(len(batches), MAX_CONCURRENT_READS_PER_CALL)
+        readers = asyncio.gather(*[read_batches() for _ in range(reader_count)])
+        await self._wait_for_result(readers, timeout, timeout_s)
+
     async def _read_hedged(
-        self,
-        digests: list[bytes],
-        is_bulk: bool,
-        required_flags: int,
-        found: dict[bytes, bytes],
-        on_progress: Callable[[], None],
+        self, read: _Read[_Key], keys: list[_Key], on_progress: Callable[[], None]
     ) -> bool:
-        """Ask one store after another. Return whether every digest now has a final answer."""
-        digests = [digest for digest in digests if digest not in found]
+        """Ask one store after another. Return whether every key now has a final answer."""
+        found = read.found
+        keys = [key for key in keys if key not in found]
         slot = contextlib.AsyncExitStack()
-        if required_flags & PUBLIC_FLAG:
+        if read.is_public:
             await slot.enter_async_context(self._public_read_slots)
-        stores = _rank_stores(self._readers[is_bulk])
+        stores = _rank_stores(self._readers[read.is_bulk])
         running: dict[asyncio.Task[bool], StoreConnection] = {}
         unanswered_count = len(stores)
         try:
-            while digests and (stores or running):
+            while keys and (stores or running):
                 if stores:
                     store = stores.pop(0)
-                    reading = self._read_store(store, digests, required_flags, found)
-                    running[asyncio.create_task(reading)] = store
+                    running[asyncio.create_task(self._read_store(store, keys, read))] = store
                 done = await _wait_until_hedge(running, stores[0] if stores else None, on_progress)
                 for task in done:
                     del running[task]
                 unanswered_count -= sum(task.result() for task in done)
-                if any(digest in found for digest in digests):
+                key_count, keys = len(keys), [key for key in keys if key not in found]
+                if len(keys) < key_count:
                     on_progress()
-                digests = [digest for digest in digests if digest not in found]
                 # The read of an absent blob waits for every store, and must not delay others.
                 if any(task.result() for task in done):
                     await slot.aclose()
@@ -208,21 +235,14 @@ class BlobClient:
             for task in running:
                 task.cancel()
             await slot.aclose()
-        return not digests or unanswered_count == 0
+        return not keys or unanswered_count == 0
 
     async def _read_store(
-        self,
-        store: StoreConnection,
-        digests: list[bytes],
-        required_flags: int,
-        found: dict[bytes, bytes],
+        self, store: StoreConnection, keys: list[_Key], read: _Read[_Key]
     ) -> bool:
-        """Add the blobs that `store` has to `found`. Return whether it answered for all."""
+        """Return whether `store` answered for all `keys`."""
         try:
-            async for blobs in store.iterate_blobs(digests, required_flags, skipped=found):
-                for blob in blobs:
-                    data = bytes(blob.data)
-                    found[compute_digest(data)] = data
+            await read.read_store(store, keys)
         except (RefusedError, UnavailableError) as error:
             self._record_error(error)
             return False
@@ -283,7 +303,7 @@ class _Put:
         """Send the batch that follows those for which `store` has given `receipts`."""
         if not self.result.done():
             on_reply = partial(self._handle_reply, store, receipts)
-            store.start_put(self._batches[len(receipts)], on_reply)
+            store.start_put(self._batches[len(receipts)], on_reply, self.result.done)
 
     def _handle_reply(
         self, store: StoreConnection, receipts: list[Receipt], reply: memoryview | RollexError

@@ -65,48 +65,46 @@ async def read_live_payloads(
 
     A ban or an expiry deletes payloads. With a store down, a read of one would never return.
     """
-    digests = {sample.sample_id: sample.payload_digest for sample in samples}
+    unread = samples
 
     async def are_all_live() -> bool:
-        records = await read_samples(ledger, blobs, [*digests], is_local=is_local)
-        live_ids = {each.sample_id for each in records if each and not each.state.is_terminal}
-        ended_ids = digests.keys() - live_ids
-        for sample_id in ended_ids:
-            del digests[sample_id]
-        return not ended_ids
+        nonlocal unread
+        sample_ids = [sample.sample_id for sample in unread]
+        records = await read_samples(ledger, blobs, sample_ids, is_local=is_local)
+        pairs = zip(unread, records, strict=True)
+        unread = [sample for sample, record in pairs if record and not record.state.is_terminal]
+        return len(unread) == len(sample_ids)
 
-    found = None
-    while found is None:
-        found = await read_while_needed(blobs.get_blobs([*digests.values()]), are_all_live)
-    payloads = dict(zip(digests, found, strict=True))
-    return [payloads.get(sample.sample_id) for sample in samples]
+    while (found := await read_while_needed(blobs.get_payloads(unread), are_all_live)) is None:
+        pass
+    return _align_payloads(samples, unread, found)
 
 
 async def read_check_payloads(
     ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
 ) -> list[bytes | None]:
     """Like `read_live_payloads`, but a check may keep the payload of a sample that has ended."""
-    digests = [sample.payload_digest for sample in samples]
+    unread = samples
 
     async def are_all_kept() -> bool:
-        nonlocal digests
-        deleted_digests = set(await ledger.query(ListDeletedBlobs(digests)))
-        digests = [digest for digest in digests if digest not in deleted_digests]
+        nonlocal unread
+        query = ListDeletedBlobs([*{sample.blob_digest for sample in unread}])
+        deleted_digests = set(await ledger.query(query))
+        unread = [sample for sample in unread if sample.blob_digest not in deleted_digests]
         return not deleted_digests
 
-    while (found := await read_while_needed(blobs.get_blobs(digests), are_all_kept)) is None:
+    while (found := await read_while_needed(blobs.get_payloads(unread), are_all_kept)) is None:
         pass
-    payloads = dict(zip(digests, found, strict=True))
-    return [payloads.get(sample.payload_digest) for sample in samples]
+    return _align_payloads(samples, unread, found)
 
 
 async def read_retained_payloads(
     ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
 ) -> list[bytes | None]:
-    """Return each payload, single or bundled, or None if it is deleted."""
-    found = await read_retained_blobs(ledger, blobs, [s.payload_digest for s in samples])
+    """Return each payload, from its own bundle or its page's, or None if it is deleted."""
+    found = await read_unmerged_payloads(ledger, blobs, samples)
     pairs = list(zip(samples, found, strict=True))
-    # A single payload is deleted only after its bundle is listed.
+    # A payload's own bundle is deleted only after those of its page are listed.
     absent = [s for s, data in pairs if data is None and s.state in EXPORTABLE_STATES]
     bundled: dict[int, bytes] = {}
     for page_index in {get_page_index(sample.sample_id) for sample in absent}:
@@ -114,6 +112,17 @@ async def read_retained_payloads(
             [data] = await read_retained_blobs(ledger, blobs, [digest], is_bulk=True)
             bundled |= {} if data is None else decode_bundle(data)
     return [data or bundled.get(sample.sample_id) for sample, data in pairs]
+
+
+async def read_unmerged_payloads(
+    ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
+) -> list[bytes | None]:
+    """Return each payload from the bundle that its gateway wrote, or None if that is deleted."""
+
+    async def read_payloads(client: BlobClient) -> list[bytes | None]:
+        return await client.get_payloads(samples, timeout_s=_RETAINED_READ_TIMEOUT_S)
+
+    return await _read_from_ready_stores(ledger, blobs, read_payloads)
 
 
 async def read_retained_blobs(
@@ -172,6 +181,18 @@ async def fetch_page(
     if not isinstance(entry, bytes) or entry == digest:
         raise CorruptDataError(f"no store holds archive page {digest.hex()}")
     return await fetch_page(ledger, blobs, page_index, entry, decode, is_local=is_local)
+
+
+def _align_payloads(
+    samples: Sequence[Sample | SampleRecord],
+    subset: Sequence[Sample | SampleRecord],
+    payloads: list[bytes | None],
+) -> list[bytes | None]:
+    """`payloads` are those of `subset`, a subsequence of `samples`."""
+    if len(payloads) == len(samples):
+        return payloads
+    by_id = {s.sample_id: payload for s, payload in zip(subset, payloads, strict=True)}
+    return [by_id.get(sample.sample_id) for sample in samples]
 
 
 async def _read_from_ready_stores(

@@ -4,6 +4,7 @@ PUT: a batch of blobs in, a msgpack Receipt out.
 GET: a byte of required flags and concatenated digests in; out comes the number of digests that
 were answered, counted from the first, and a batch of the blobs found. The count stops at a blob
 that the disk failed to read, but the batch may hold later ones.
+GET_RANGES: see `rollex.storage.blob_ranges`.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ import msgspec
 
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.storage.blob_batch import COUNT, Blob, decode_batch, decode_count
+from rollex.storage.blob_ranges import BlobRange, encode_range_request
 from rollex.transport.client import RpcClient
 from rollex.transport.frames import Buffer
 from rollex.transport.security import Security
@@ -25,6 +27,10 @@ from rollex.transport.security import Security
 MAX_DIGESTS_PER_GET = 1024
 # Bounds the memory that a slow or paused store can hold in one client.
 MAX_UNANSWERED_BYTES = 32 * 2**20
+# A store that is this slow gets no put while the unanswered puts that other stores have completed
+# exceed what it answers in `MAX_BACKLOG_S`. Its repair and the log then have the rest of its link.
+SLOW_LATENCY_S = 0.25
+MAX_BACKLOG_S = 1.0
 SILENCE_TIMEOUT_S = 4.0
 # A call expires once its connection has made no progress for the minimum, plus a multiple of the
 # mean latency, plus the time to send the request. Late replies still raise the mean, so a slow
@@ -44,6 +50,7 @@ ReplyCallback = Callable[[memoryview | RollexError], None]
 class StoreMethod(IntEnum):
     PUT = 1
     GET = 2
+    GET_RANGES = 3
 
 
 class _Call(msgspec.Struct):
@@ -52,18 +59,29 @@ class _Call(msgspec.Struct):
     method: int
     byte_count: int
     on_reply: ReplyCallback
+    is_obsolete: Callable[[], bool]
     # By then the store had answered a later call, and so had received this one.
     received_at: float = math.inf
+
+
+def _resolve_future(
+    future: asyncio.Future[memoryview | RollexError], reply: memoryview | RollexError
+) -> None:
+    if not future.cancelled():
+        future.set_result(reply)
 
 
 class StoreConnection:
     """A call counts as load until it is answered or expires, even if its caller is cancelled."""
 
     def __init__(self, address: str, security: Security) -> None:
+        self.address = address
         self._client = RpcClient(address, security, silence_timeout_s=SILENCE_TIMEOUT_S)
         # Unanswered calls that have not expired, oldest first.
         self._calls: dict[asyncio.Future[memoryview], _Call] = {}
         self._unanswered_bytes = 0
+        # The bytes of answered calls, decaying with `MAX_BACKLOG_S`, and the time of that sum.
+        self._answered_bytes = self._answered_at = 0.0
         self._mean_latency_s = 0.0
         # Unlike `_mean_latency_s`, it omits probes, whose latency does not depend on bandwidth.
         self.mean_read_latency_s = 0.0
@@ -95,13 +113,21 @@ class StoreConnection:
             self._mean_latency_s = 0.0
             self._start_call(StoreMethod.GET, [bytes(1)], lambda _: None)
 
-    def start_put(self, parts: Sequence[Buffer], on_reply: ReplyCallback) -> None:
-        """Send an encoded batch. `on_reply` is called once, possibly before this returns."""
-        if self._unanswered_bytes > MAX_UNANSWERED_BYTES:
-            detail = f"more than {MAX_UNANSWERED_BYTES} bytes are unanswered"
-            on_reply(UnavailableError(f"{self._client.address}: {detail}"))
+    def start_put(
+        self,
+        parts: Sequence[Buffer],
+        on_reply: ReplyCallback,
+        is_obsolete: Callable[[], bool] = bool,
+    ) -> None:
+        """Send an encoded batch. `on_reply` is called once, possibly before this returns.
+
+        `is_obsolete` returns whether the caller has stopped waiting for the reply.
+        """
+        if self._unanswered_bytes > MAX_UNANSWERED_BYTES or self._has_backlog():
+            detail = f"{self._unanswered_bytes} bytes are unanswered"
+            on_reply(UnavailableError(f"{self.address}: {detail}"))
         else:
-            self._start_call(StoreMethod.PUT, parts, on_reply)
+            self._start_call(StoreMethod.PUT, parts, on_reply, is_obsolete)
 
     async def fetch_blobs(
         self, digests: Sequence[bytes], required_flags: int = 0
@@ -111,16 +137,27 @@ class StoreConnection:
         Raises RefusedError or UnavailableError.
         """
         request = bytes([required_flags]) + b"".join(digests[:MAX_DIGESTS_PER_GET])
-        outcome: asyncio.Future[memoryview | RollexError] = asyncio.Future()
-        self._start_call(StoreMethod.GET, [request], outcome.set_result)
-        reply = await asyncio.shield(outcome)
-        if isinstance(reply, RollexError):
-            raise reply
+        reply = await self._call_method(StoreMethod.GET, request)
         answered_count = decode_count(reply)
         blobs = decode_batch(reply[COUNT.size :])
         if not (answered_count or blobs) or not all(blob.is_intact() for blob in blobs):
-            raise UnavailableError(f"{self._client.address}: the reply is corrupt")
+            raise UnavailableError(f"{self.address}: the reply is corrupt")
         return answered_count, blobs
+
+    async def fetch_ranges(
+        self, ranges: Sequence[BlobRange], *, tests_checksums: bool = False
+    ) -> tuple[bytes, memoryview]:
+        """Return a `RangeStatus` for each range, and the concatenated bytes of those found.
+
+        The caller must verify the bytes. Raises RefusedError or UnavailableError.
+        """
+        request = encode_range_request(ranges, tests_checksums=tests_checksums)
+        reply = await self._call_method(StoreMethod.GET_RANGES, request)
+        statuses, data = reply[: len(ranges)].tobytes(), reply[len(ranges) :]
+        sizes = [each[2] for each, status in zip(ranges, statuses, strict=False) if not status]
+        if len(statuses) != len(ranges) or len(data) != sum(sizes):
+            raise UnavailableError(f"{self.address}: the reply is corrupt")
+        return statuses, data
 
     async def iterate_blobs(
         self, digests: list[bytes], required_flags: int = 0, skipped: Container[bytes] = ()
@@ -138,7 +175,30 @@ class StoreConnection:
     def close(self) -> None:
         self._client.close()
 
-    def _start_call(self, method: int, parts: Sequence[Buffer], on_reply: ReplyCallback) -> None:
+    def _has_backlog(self) -> bool:
+        if not self._calls or self.estimate_latency() < SLOW_LATENCY_S:
+            return False
+        byte_count = sum(call.byte_count for call in self._calls.values() if call.is_obsolete())
+        return byte_count > self._count_recent_bytes(time.monotonic())
+
+    def _count_recent_bytes(self, now: float) -> float:
+        return self._answered_bytes * math.exp((self._answered_at - now) / MAX_BACKLOG_S)
+
+    async def _call_method(self, method: int, request: bytes) -> memoryview:
+        outcome: asyncio.Future[memoryview | RollexError] = asyncio.Future()
+        self._start_call(method, [request], partial(_resolve_future, outcome))
+        reply = await outcome
+        if isinstance(reply, RollexError):
+            raise reply
+        return reply
+
+    def _start_call(
+        self,
+        method: int,
+        parts: Sequence[Buffer],
+        on_reply: ReplyCallback,
+        is_obsolete: Callable[[], bool] = bool,
+    ) -> None:
         future = self._client.start_call(method, *parts)
         byte_count = sum(map(len, parts))
         # `refresh_latency` resets `_mean_latency_s`, also if the link to every store is slow.
@@ -148,18 +208,22 @@ class StoreConnection:
             + byte_count / MIN_SEND_BYTES_PER_S
         )
         self._last_call_at = now = time.monotonic()
-        self._calls[future] = _Call(now, timeout_s, method, byte_count, on_reply)
+        self._calls[future] = _Call(now, timeout_s, method, byte_count, on_reply, is_obsolete)
         self._unanswered_bytes += byte_count
-        future.add_done_callback(partial(self._finish_call, now))
+        future.add_done_callback(partial(self._finish_call, now, byte_count))
         if self._expiry_timer is None:
             self._set_expiry_timer(MIN_REPLY_TIMEOUT_S)
 
-    def _finish_call(self, started_at: float, future: asyncio.Future[memoryview]) -> None:
+    def _finish_call(
+        self, started_at: float, byte_count: int, future: asyncio.Future[memoryview]
+    ) -> None:
         if error := future.exception():
             self._end_call(future, cast(RollexError, error))
         else:
             self._answered_start_at = max(self._answered_start_at, started_at)
-            latency_s = time.monotonic() - started_at
+            now = time.monotonic()
+            self._answered_bytes = self._count_recent_bytes(now) + byte_count
+            self._answered_at, latency_s = now, now - started_at
             self._mean_latency_s += LATENCY_SMOOTHING * (latency_s - self._mean_latency_s)
             if len(future.result()) > _EMPTY_REPLY_BYTES:
                 previous_s = self.mean_read_latency_s or latency_s
@@ -190,7 +254,7 @@ class StoreConnection:
             # Without a pong the put may still be queued, and a retry would queue a second copy.
             elif is_hung or call.method != StoreMethod.PUT or activity.pong_at > progress_at:
                 detail = f"no reply within {call.timeout_s:.1f} s"
-                self._end_call(future, UnavailableError(f"{self._client.address}: {detail}"))
+                self._end_call(future, UnavailableError(f"{self.address}: {detail}"))
         self._expiry_timer = None
         if self._calls:
             self._set_expiry_timer(max(delay_s, MIN_EXPIRY_INTERVAL_S))

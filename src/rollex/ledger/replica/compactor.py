@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.ledger.client.samples import fetch_page, read_retained_blobs
+from rollex.ledger.client.samples import fetch_page, read_unmerged_payloads
 from rollex.ledger.client.staging import Uploader, submit_with_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage
 from rollex.protocol.errors import RollexError
@@ -44,7 +44,7 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
     async def upload_bundles(uploader: Uploader) -> BundlePayloads:
         uploads = []
         for group in _group_exportable_samples(samples):
-            found = await read_retained_blobs(ledger, blobs, [s.payload_digest for s in group])
+            found = await read_unmerged_payloads(ledger, blobs, group)
             pairs = zip(group, found, strict=True)
             if payloads := {sample.sample_id: data for sample, data in pairs if data}:
                 uploads.append(await uploader.put_private([encode_bundle(payloads)]))

@@ -96,6 +96,8 @@ def describe_samples(state: CellState, samples: list[Sample]) -> list[SampleReco
             sample.noise_key,
             sample.score_status_code,
             sample.encoded_components,
+            sample.bundle_digest,
+            sample.payload_offset,
         )
         for sample in samples
     ]

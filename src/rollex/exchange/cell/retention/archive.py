@@ -26,14 +26,13 @@ def release_sample(state: CellState, sample: Sample) -> None:
     """Record that neither `sample` nor its payload is needed for training any more."""
     if sample.payload_digest:
         is_exportable = sample.state in EXPORTABLE_STATES
-        state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
+        state.blobs.unpin_payloads([sample], state.time_ms, retain=is_exportable)
     _release_references(state, get_page_index(sample.sample_id), 1)
 
 
 def release_consumed_samples(state: CellState, sample_ids: list[int]) -> None:
     """Like `release_sample` for each, in order."""
-    digests = [sample.payload_digest for sample in state.samples.find_all(sample_ids)]
-    state.blobs.unpin_blobs(digests, state.time_ms, retain=True)
+    state.blobs.unpin_payloads(state.samples.find_all(sample_ids), state.time_ms, retain=True)
     for page_index, repeats in groupby(map(get_page_index, sample_ids)):
         _release_references(state, page_index, len(list(repeats)))
 

@@ -62,13 +62,14 @@ def list_bundles(state: CellState, query: ListBundles) -> list[bytes]:
 
 def skip_evicted_pages(state: CellState, limit: int) -> None:
     """Pass over up to `limit` pages that need no bundle, because their payloads are deleted."""
-    oldest_ms = state.blobs.find_oldest_retention_ms()
+    blobs = state.blobs
     for index in range(
         state.retention.bundled_page_count, state.retention.bundled_page_count + limit
     ):
         if index not in state.retention.archived_pages:
             return
-        if oldest_ms is not None and oldest_ms <= _get_archive_time_ms(state, index):
+        # A bundle that is retained later may also hold payloads of this page.
+        if blobs.retained_count and blobs.evicted_until_ms < _get_archive_time_ms(state, index):
             return
         _advance_bundled_pages(state)
 

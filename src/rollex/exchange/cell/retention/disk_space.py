@@ -40,6 +40,7 @@ def estimate_spare_bytes(state: CellState) -> float:
     stored_count = sum(state.state_counts[ACKNOWLEDGED:CONSUMED]) - len(state.batches.prepared_ids)
     live_count = stored_count + _count_pending_tasks(state)
     backlog_bytes = live_count * state.retention.mean_payload_size - estimate_step_bytes(state)
+    backlog_bytes += state.blobs.unused_bytes
     return count_available_bytes(state) + backlog_bytes + count_evictable_bytes(state)
 
 
@@ -105,7 +106,7 @@ def count_evidence_payloads(state: CellState, limit: int) -> bool:
     for ban in state.bans[start : start + limit]:
         state.retention.counted_ban_count += 1
         if ban.evidence is not None:
-            digest = ban.evidence.sample.payload_digest
+            digest = ban.evidence.sample.blob_digest
             if (size := state.blobs.permanent.get(digest)) is not None:
                 # Several bans may have one payload, which then stays as long as the latest's would.
                 state.retention.evidence_payload_bytes += size - payloads.pop(digest, 0)

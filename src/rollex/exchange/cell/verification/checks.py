@@ -24,7 +24,8 @@ def copy_sample(state: CellState, check: Check, sample: Sample) -> None:
     """Let `check` outlive `sample`."""
     if check.sample is None:
         check.sample = replace(sample)
-        state.blobs.pin(sample.payload_digest, sample.payload_size)
+        digest = sample.blob_digest
+        state.blobs.pin(digest, state.blobs.find_size(digest) or sample.payload_size)
 
 
 def get_first_vote_queue(
@@ -81,7 +82,7 @@ def remove_check(state: CellState, is_audit: bool, sample_id: int) -> None:
         verification.delayed_checks.pop(CheckId(is_audit, sample_id), None)
     if (sample := check.sample) is None:
         return
-    state.blobs.unpin(sample.payload_digest, state.time_ms, retain=False)
+    state.blobs.unpin(sample.blob_digest, state.time_ms, retain=False)
     if check.accuser is not None:
         decrement_count(verification.accusation_counts, check.accuser)
     if check.is_suspected:

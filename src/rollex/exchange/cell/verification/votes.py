@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.batches.baselines import build_scorer_key, list_set_stops
 from rollex.exchange.cell.state import CellState, increment_count
@@ -271,7 +270,7 @@ def _apply_late_failure(state: CellState, command: ReportVerdicts, verdict: Verd
     record = state.samples.get(sample_id)
     if record is None or not outcomes.can_ban(state, record.worker_id, sample_id):
         return
-    if state.blobs.get_state(record.payload_digest) is not BlobState.DELETED:
+    if state.blobs.find_size(record.blob_digest) is not None:
         check = Check(record.worker_id, state.time_ms, None)
         state.verification.get_checks(verdict.is_audit)[sample_id] = check
         signed = replace(record, signature=evidence.signature, salt=evidence.salt)
