@@ -35,10 +35,12 @@ class Fleet(Harness):
         self.rng, self.durations_s, self.delivery_count = random.Random(0), Counter(), 0
         self.process_count = -(-worker_count // WORKERS_PER_PROCESS)
         self.sequences = Counter()
-        # By round: the workers that send a heartbeat, and the (worker, sample ID) of slots that end.
+        # By round: the workers that send a heartbeat, and each (worker, sample ID) that ends.
         self.heartbeats, self.completions = defaultdict(list), defaultdict(list)
         # By worker ID, which is the session ID less 1.
-        self.slot_counts = self.rng.choices(*zip(*SLOT_COUNT_WEIGHTS.items(), strict=True), k=worker_count)
+        self.slot_counts = self.rng.choices(
+            *zip(*SLOT_COUNT_WEIGHTS.items(), strict=True), k=worker_count
+        )
         self.reservations = [{} for _ in range(worker_count)]
         for start in range(0, worker_count, 1000):
             names = [f"account {index}" for index in range(start // 2, start // 2 + 500)]

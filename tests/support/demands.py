@@ -12,7 +12,8 @@ def create_update(worker_id, session_id, demand, **flags):
     flags = {"starts_watch": True, "slot_count": demand.slot_count} | flags
     request = LeaseRequest(worker_id, session_id, demand.version, *counts, **flags)
     extensions = [(worker_id, each.sample_id, each.segments) for each in demand.reservations]
-    return UpdateSessions(0, 0, [request], extensions)
+    versions = {} if demand.version is None else {demand.version: 1}
+    return UpdateSessions(0, 0, [request], extensions, version_counts=versions)
 
 
 def extract_grant(operation, result):

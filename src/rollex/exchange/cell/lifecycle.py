@@ -1,9 +1,11 @@
 """The sample state table. Every change of a sample's state goes through this module."""
 
+import struct
+
 from rollex.exchange.cell.retention.archive import register_sample, release_sample
-from rollex.exchange.cell.scheduling.state import Group, Session
+from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.scheduling.tasks import finish_tasks, update_completeness
-from rollex.exchange.cell.state import CellState, increment_count
+from rollex.exchange.cell.state import CellState, Worker, increment_count
 from rollex.protocol.samples import Sample, SampleState, get_page_index
 from rollex.protocol.seeds import KEY_BYTES
 
@@ -34,33 +36,29 @@ _TRANSITIONS = {
     VERIFIED: {ACKNOWLEDGED, *_DISCARDED},
     CLAIMED: {ACKNOWLEDGED, *_DISCARDED},
 }
+_unpack_draw = struct.Struct(f"<Q{KEY_BYTES}s").unpack_from
 
 
 def create_sample(
-    state: CellState,
-    session: Session,
-    group: Group,
-    task_id: int,
-    version: int,
-    repeated_sample_id: int | None = None,
+    state: CellState, worker: Worker, group: Group, task_id: int, version: int
 ) -> Sample:
+    """The caller gives it a holder and its first reservation."""
     state.last_sample_id = sample_id = state.last_sample_id + 1
-    draw = state.draw_bytes(b"seed", task_id)
+    draw, noise_key = _unpack_draw(state.draw_bytes(b"seed", task_id))
     sample = Sample(
         sample_id,
         task_id,
         group.problem_index,
-        int.from_bytes(draw[:8], "little") >> 1,
+        draw >> 1,
         version,
-        session.worker_id,
+        worker.worker_id,
         state.time_ms,
         0,
-        repeated_sample_id,
     )
     sample.sampling, sample.encoded_environment = group.sampling, group.encoded_environment
-    sample.noise_key = draw[-KEY_BYTES:]
+    sample.noise_key = noise_key
     state.state_counts[_LEASED_INDEX] += 1
-    state.workers[session.worker_id].sample_ids[sample_id] = None
+    worker.sample_ids[sample_id] = None
     page_index = get_page_index(sample_id)
     register_sample(state, sample, page_index)
     add_live_id(state, version, page_index, sample_id)

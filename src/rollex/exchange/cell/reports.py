@@ -7,7 +7,7 @@ from rollex.exchange.cell.accounts import rank_accounts
 from rollex.exchange.cell.batches.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.retention.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling.admission import find_admission_block
-from rollex.exchange.cell.scheduling.demands import is_leasable_version
+from rollex.exchange.cell.scheduling.demands import list_leasable_versions
 from rollex.exchange.cell.scheduling.watches import count_sessions_by_version
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.assignments import count_blocked_checks
@@ -164,7 +164,7 @@ def _describe_open_step(state: CellState) -> StepProgress:
         ready_session_count=sum(
             count
             for version, count in count_sessions_by_version(state).items()
-            if is_leasable_version(state, version)
+            if version in list_leasable_versions(state)
         ),
     )
 

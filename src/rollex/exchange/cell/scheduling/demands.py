@@ -4,7 +4,11 @@ from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.cell.scheduling.offers import Offer
 from rollex.exchange.cell.scheduling.reclamation import reclaim_leases
-from rollex.exchange.cell.scheduling.reservations import extend_reservations
+from rollex.exchange.cell.scheduling.reservations import (
+    describe_lease,
+    extend_reservations,
+    reserve_first_tokens,
+)
 from rollex.exchange.cell.scheduling.sessions import get_session, set_slot_count
 from rollex.exchange.cell.scheduling.shares import (
     can_borrow,
@@ -35,37 +39,35 @@ from rollex.exchange.cell.verification.volunteer_checks import lease_volunteer_c
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Grant, Refusal, WaitReason
 from rollex.protocol.operations import LeaseRequest, SessionUpdates, UpdateSessions
-from rollex.protocol.samples import Lease, Sample
-from rollex.protocol.seeds import ALL_POSITIONS
-from rollex.protocol.segments import Segment
+from rollex.protocol.samples import Lease
 
 
 def update_sessions(state: CellState, operation: UpdateSessions) -> SessionUpdates:
     gateway, is_reset = renew_gateway(state, operation)
-    grants: list[Grant | Refusal] = []
-    if operation.requests:
-        serve_request = _Scheduler(state, operation.gateway_id).serve_request
-        for request in operation.requests:
-            try:
-                grants.append(serve_request(request))
-            except RefusedError as error:
-                grants.append(Refusal(error.reason, error.detail))
+    requests = operation.requests
+    grants = _Scheduler(state, operation.gateway_id).serve_requests(requests) if requests else []
     secrets = extend_reservations(state, operation.extensions)
     unwatched_ids, gateway.unwatched_ids = [*gateway.unwatched_ids], {}
     return SessionUpdates(grants, secrets, state.version, is_reset, unwatched_ids)
 
 
-def is_leasable_version(state: CellState, version: int) -> bool:
+def list_leasable_versions(state: CellState) -> range:
     """A lease on the oldest fresh version would go stale at the next publication."""
-    return version == state.version or (
-        version >= state.min_version and state.version - version < state.settings.max_lag
-    )
+    oldest = max(state.min_version, state.version - state.settings.max_lag + 1)
+    return range(min(oldest, state.version), state.version + 1)
 
 
 class _Scheduler:
     """Holds what no request of one operation can change."""
 
-    __slots__ = ("_gateway_id", "_has_audit_headroom", "_lacks_verifiers", "_offer", "_state")
+    __slots__ = (
+        "_gateway_id",
+        "_has_audit_headroom",
+        "_is_fleet_unrestricted",
+        "_lacks_verifiers",
+        "_offer",
+        "_state",
+    )
 
     def __init__(self, state: CellState, gateway_id: int) -> None:
         self._state = state
@@ -74,8 +76,79 @@ class _Scheduler:
         self._has_audit_headroom = compute_audit_headroom(state) > 0
         # Each expiry would then reopen its task, whose next sample would expire too.
         self._lacks_verifiers = state.verification.is_behind and lacks_verifiers(state)
+        self._is_fleet_unrestricted = self._has_audit_headroom and not (
+            self._lacks_verifiers
+            or state.verification.checker_credit >= 1
+            or state.settings.verification.check_with_idle_slots
+        )
 
-    def serve_request(self, request: LeaseRequest) -> Grant:
+    def serve_requests(self, requests: list[LeaseRequest]) -> list[Grant | Refusal]:
+        grants: list[Grant | Refusal] = []
+        while len(grants) < len(requests):
+            if self._is_fleet_unrestricted:
+                self._serve_unrestricted_requests(requests[len(grants) :], grants)
+            if len(grants) < len(requests):
+                try:
+                    grants.append(self._serve_request(requests[len(grants)]))
+                except RefusedError as error:
+                    grants.append(Refusal(error.reason, error.detail))
+        return grants
+
+    def _serve_unrestricted_requests(
+        self, requests: list[LeaseRequest], grants: list[Grant | Refusal]
+    ) -> None:
+        """Like `_serve_request` for each, up to the first to which one of its rules may apply."""
+        state, offer, scheduling = self._state, self._offer, self._state.scheduling
+        sessions, workers, shares = scheduling.sessions, state.workers, scheduling.shares
+        suspicions, delayed_ids = (
+            state.verification.suspicions,
+            state.verification.delayed_worker_ids,
+        )
+        versions, period = list_leasable_versions(state), scheduling.share_period
+        standby_tokens_per_ms = scheduling.standby_speed_ratio * scheduling.mean_tokens_per_ms
+        for request in requests:
+            session, version, count = (
+                sessions.get(request.session_id),
+                request.version,
+                request.count,
+            )
+            if (
+                session is None
+                or session.worker_id != (worker_id := request.worker_id)
+                or version is None
+                or version not in versions
+                or count <= 0
+                or request.is_drawn
+                or request.starts_watch
+                or request.slot_count
+                or session.cancelled_ids
+                or session.lacks_tools
+                or session.last_lease_id > request.last_sample_id
+                or (session.tokens_per_ms < standby_tokens_per_ms and is_on_standby(state, session))
+                or (worker := workers[worker_id]).probation_remaining
+                or worker_id in suspicions
+                or worker_id in delayed_ids
+                or shares[worker.account].restricted_until_period > period
+                or count_allowed_leases(state, worker, session) < count
+                or (
+                    state.time_ms < scheduling.contended_until_ms
+                    and count_contended_leases(state, worker) < count
+                )
+            ):
+                return
+            grant = Grant([], [], None, version)
+            offer.prepare(worker, session, version, request.token_count, grant.leases, count)
+            if offer.overdue_groups:
+                count = offer.lease_overdue_tasks(count)
+            if (
+                count
+                and (count := offer.lease_open_tasks(count))
+                and self._lease_further_tasks(session, worker, count)
+            ):
+                grant.wait_reason = find_admission_block(state) or WaitReason.LEARNER_BUSY
+            grants.append(grant)
+
+    def _serve_request(self, request: LeaseRequest) -> Grant:
         state, version, count = self._state, request.version, request.count
         session = get_session(state, request.worker_id, request.session_id)
         if version is not None and version > state.version:
@@ -93,65 +166,58 @@ class _Scheduler:
         if count <= 0:
             return grant
         worker = state.workers[request.worker_id]
-        samples: list[Sample] = []
         if request.is_out_of_turn and worker.probation_remaining:
             grant.wait_reason = WaitReason.PROBATION_QUEUE
-        elif version is None or not is_leasable_version(state, version):
+        elif version is None or version not in list_leasable_versions(state):
             grant.wait_reason = None if request.is_drawn else WaitReason.OLD_VERSION
         elif request.is_drawn:
-            self._grant_reopened_tasks(session, worker, version, count, samples)
+            # The rest of the demand goes on waiting in the gateway.
+            if state.scheduling.reopened_group_ids and not (
+                self._lacks_verifiers or is_on_standby(state, session)
+            ):
+                count, _ = self._limit_demand(session, worker, count)
+                self._offer.prepare(
+                    worker, session, version, request.token_count, grant.leases, count
+                )
+                self._offer.lease_reopened_tasks(count)
+        elif session.lacks_tools and not has_sets_without_tools(state):
+            grant.wait_reason = WaitReason.NEEDS_TOOLS
         else:
-            grant.wait_reason = self._grant_leases(session, worker, version, count, samples)
-        for sample in samples:
-            token_count = request.token_count
-            if token_count >= (sample.sampling or state.settings.sampling).max_tokens:
-                token_count = ALL_POSITIONS
-            sample.reservations = (Segment(sample.version, token_count),)
-            grant.leases.append(_describe_lease(sample))
+            grant.wait_reason = self._grant_leases(
+                session, version, count, request.token_count, grant.leases
+            )
         return grant
 
     def _grant_leases(
-        self, session: Session, worker: Worker, version: int, count: int, leases: list[Sample]
+        self, session: Session, version: int, count: int, token_count: int, leases: list[Lease]
     ) -> WaitReason | None:
         """Append up to `count` new leases to `leases`, and return why there were fewer."""
-        state, offer = self._state, self._offer
-        if session.lacks_tools and not has_sets_without_tools(state):
-            return WaitReason.NEEDS_TOOLS
+        state, offer, worker = self._state, self._offer, self._state.workers[session.worker_id]
+
+        def lease_checks(limit: int) -> int:
+            checks = lease_volunteer_checks(state, session, version, limit)
+            leases.extend(reserve_first_tokens(state, check, token_count) for check in checks)
+            return len(checks)
+
         count, wait_reason = self._limit_demand(session, worker, count)
         if state.verification.checker_credit >= 1:
-            limit = min(count, int(state.verification.checker_credit))
-            leases += lease_volunteer_checks(state, session, version, limit)
-            state.verification.checker_credit -= len(leases)
-            count -= len(leases)
+            check_count = lease_checks(min(count, int(state.verification.checker_credit)))
+            state.verification.checker_credit -= check_count
+            count -= check_count
         if is_standby := is_on_standby(state, session):
             _record_refusal(state, worker)
         if count and not self._lacks_verifiers:
-            offer.prepare(session, version, count, leases)
-            if offer.overdue_groups:
-                count = offer.lease_overdue_tasks(count)
+            offer.prepare(worker, session, version, token_count, leases, count)
+            count = offer.lease_overdue_tasks(count)
             if count and not is_standby and (count := offer.lease_open_tasks(count)):
                 count = self._lease_further_tasks(session, worker, count)
         if count and state.settings.verification.check_with_idle_slots:
-            checks = lease_volunteer_checks(state, session, version, count)
-            leases += checks
-            count -= len(checks)
+            count -= lease_checks(count)
         if not count:
             return wait_reason
         if is_standby:
             return WaitReason.STANDBY
         return find_admission_block(state) or WaitReason.LEARNER_BUSY
-
-    def _grant_reopened_tasks(
-        self, session: Session, worker: Worker, version: int, count: int, leases: list[Sample]
-    ) -> None:
-        """The rest of the demand goes on waiting in the gateway."""
-        state = self._state
-        if state.scheduling.reopened_group_ids and not (
-            self._lacks_verifiers or is_on_standby(state, session)
-        ):
-            count, _ = self._limit_demand(session, worker, count)
-            self._offer.prepare(session, version, count, leases)
-            self._offer.lease_reopened_tasks(count)
 
     def _lease_further_tasks(self, session: Session, worker: Worker, count: int) -> int:
         """Lease new and then reclaimed tasks, and return how many of `count` are missing."""
@@ -209,7 +275,7 @@ class _Scheduler:
 def _list_unseen_leases(state: CellState, session: Session, last_seen_id: int) -> list[Lease]:
     """Return the leases whose grant was lost. They are sent again, and count toward the demand."""
     samples = [state.samples[key] for key in session.leases if key > last_seen_id]
-    return [_describe_lease(sample) for sample in samples if sample.state is LEASED]
+    return [describe_lease(x, x.reservations[0].token_count) for x in samples if x.state is LEASED]
 
 
 def _record_refusal(state: CellState, worker: Worker) -> None:
@@ -220,17 +286,3 @@ def _record_refusal(state: CellState, worker: Worker) -> None:
 def _count_newcomer_leases(state: CellState, is_restricted: bool) -> int:
     count = compute_probation_capacity(state)
     return max(0, min(count, compute_newcomer_capacity(state))) if is_restricted else count
-
-
-def _describe_lease(sample: Sample) -> Lease:
-    return Lease(
-        sample.sample_id,
-        sample.task_id,
-        sample.problem_index,
-        sample.seed,
-        sample.version,
-        sample.sampling,
-        sample.encoded_environment != b"",
-        sample.reservations[0].token_count,
-        sample.noise_key,
-    )

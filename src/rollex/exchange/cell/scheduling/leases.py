@@ -6,7 +6,7 @@ from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
 from rollex.exchange.cell.scheduling.losses import attribute_loss, limit_failure_weight
 from rollex.exchange.cell.scheduling.placement import count_lengths, record_unfinished_length
-from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
+from rollex.exchange.cell.scheduling.state import LeaseLoss, SchedulingState, Session
 from rollex.exchange.cell.scheduling.tasks import reopen_task
 from rollex.exchange.cell.scheduling.watches import notify_gateway
 from rollex.exchange.cell.state import CellState, Worker, increment_count
@@ -19,21 +19,22 @@ from rollex.protocol.samples import Sample, SampleState
 _MIN_OVERDUE_MS = 120_000
 
 
-def hold_lease(state: CellState, session: Session, sample: Sample) -> None:
+def hold_lease(
+    scheduling: SchedulingState, worker: Worker, session: Session, sample: Sample
+) -> None:
     """Give `session` the lease. Unless it is a volunteer's check, the caller takes its task."""
-    worker = state.workers[session.worker_id]
-    is_on_probation = worker.probation_remaining > 0
-    state.scheduling.shares[worker.account].lease_count += 1
-    session.leases[sample.sample_id] = is_on_probation
+    sample_id, is_on_probation = sample.sample_id, worker.probation_remaining > 0
+    scheduling.shares[worker.account].lease_count += 1
+    session.leases[sample_id] = is_on_probation
+    sample.session_id = session.session_id
     if session.delivery_credit:
         session.delivery_credit -= 1
     if is_on_probation:
-        state.scheduling.probation_lease_count += 1
-    if sample.sample_id <= state.scheduling.late_cursor:
-        state.scheduling.late_lease_ids[sample.sample_id] = None
-    sample.session_id = session.session_id
-    if sample.sample_id > session.last_lease_id:
-        session.last_lease_id = sample.sample_id
+        scheduling.probation_lease_count += 1
+    if sample_id <= scheduling.late_cursor:
+        scheduling.late_lease_ids[sample_id] = None
+    if sample_id > session.last_lease_id:
+        session.last_lease_id = sample_id
 
 
 def detach_lease(state: CellState, worker: Worker, sample: Sample) -> Session:

@@ -7,11 +7,8 @@ from rollex.exchange.cell.lifecycle import create_sample
 from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.cell.scheduling.leases import hold_lease
 from rollex.exchange.cell.scheduling.losses import list_retryable_tasks
-from rollex.exchange.cell.scheduling.placement import (
-    compute_misfits,
-    compute_pool_size,
-    rank_length,
-)
+from rollex.exchange.cell.scheduling.placement import Pool, compute_pool_size
+from rollex.exchange.cell.scheduling.reservations import reserve_first_tokens
 from rollex.exchange.cell.scheduling.state import Group, Session
 from rollex.exchange.cell.scheduling.tasks import (
     can_run_group,
@@ -20,8 +17,8 @@ from rollex.exchange.cell.scheduling.tasks import (
     take_open_task,
 )
 from rollex.exchange.cell.scheduling.throttling import is_reliable
-from rollex.exchange.cell.state import CellState
-from rollex.protocol.samples import Sample
+from rollex.exchange.cell.state import CellState, Worker
+from rollex.protocol.samples import Lease
 
 # Groups that one request may pass over as unsuitable.
 _MAX_SKIPPED_GROUPS = 16
@@ -33,12 +30,12 @@ class Offer:
     """The groups with open tasks, listed once for all demands of an operation.
 
     Call `prepare` for each demand. The `lease_` methods then append up to `count` leases to
-    `leases`, and return how many are missing.
+    its `leases`, and return how many are missing.
     """
 
     __slots__ = (
-        *("_available_ms", "_groups", "_is_complete", "_limit", "_pool_size", "_session"),
-        *("_share", "_state", "_version", "leases", "overdue_groups"),
+        *("_available_ms", "_groups", "_is_complete", "_leases", "_limit", "_pool", "_pool_size"),
+        *("_session", "_share", "_state", "_token_count", "_version", "_worker", "overdue_groups"),
     )
 
     def __init__(self, state: CellState) -> None:
@@ -51,15 +48,25 @@ class Offer:
         # The reopened groups that no suitable session has taken in time.
         self.overdue_groups: list[Group] = []
         # The other reopened groups that are offered by now, and then the open ones. The rest of a
-        # reopened group is already waiting, and aging.
+        # reopened group is already waiting, and aging. With placement, `_pool` has them instead.
         self._groups: list[Group] = []
+        self._pool: Pool | None = None
         # How many reopened and open groups the lists cover. 0 if they are out of date.
         self._limit = 0
-        # Whether `_groups` has every open group.
+        # Whether every open group is listed.
         self._is_complete = False
 
-    def prepare(self, session: Session, version: int, count: int, leases: list[Sample]) -> None:
-        self._session, self._version, self.leases = session, version, leases
+    def prepare(
+        self,
+        worker: Worker,
+        session: Session,
+        version: int,
+        token_count: int,
+        leases: list[Lease],
+        count: int,
+    ) -> None:
+        self._worker, self._session, self._leases = worker, session, leases
+        self._version, self._token_count = version, token_count
         if count + _MAX_SKIPPED_GROUPS > self._limit or session.lacks_tools:
             self.list_groups(count)
 
@@ -77,9 +84,7 @@ class Offer:
         self._groups = [group for group in reopened if group.opened_at_ms > overdue_at_ms]
         self._groups += self._select_groups(scheduling.open_group_ids, limit)
         if self._pool_size:
-            for group in self._groups:
-                if group.length_rank < 0:
-                    rank_length(state, group)
+            self._pool = Pool(scheduling, self._groups)
         self._limit = 0 if self._session.lacks_tools else limit
         self._is_complete = len(scheduling.open_group_ids) <= limit
 
@@ -98,9 +103,9 @@ class Offer:
         return count
 
     def lease_open_tasks(self, count: int) -> int:
-        state, groups = self._state, self._groups
-        if not self._pool_size:
-            for group in groups[:]:
+        state, pool = self._state, self._pool
+        if pool is None:
+            for group in self._groups[:]:
                 if self._is_suitable(group) and not (
                     count := count - self._lease_from(group, count)
                 ):
@@ -109,11 +114,13 @@ class Offer:
         open_ids = state.scheduling.open_group_ids
         while len(open_ids) < self._pool_size and find_admission_block(state) is None:
             self._open_group()
-        misfits, groups = compute_misfits(state, self._session, groups), groups[:]
-        while count and groups:
-            del misfits[index := misfits.index(min(misfits))]
-            group = groups.pop(index)
-            if group.avoided_worker_id is None or self._is_suitable(group, is_placed=True):
+        speed_rank = pool.rank_speed(self._session.tokens_per_ms)
+        if count == 1 and pool.groups:
+            group = pool.find_best_group(speed_rank)
+            if group.avoided_worker_id is None:
+                return 1 - self._lease_from(group, 1)
+        for group in pool.sort_groups(speed_rank):
+            if count and self._is_suitable(group, is_placed=True):
                 count -= self._lease_from(group, count)
         return count
 
@@ -139,29 +146,31 @@ class Offer:
         state = self._state
         group = open_group(state, self._session.lacks_tools)
         self._is_complete &= len(state.scheduling.open_group_ids) <= (self._limit or 2**62)
-        if self._is_complete:
+        if self._is_complete and self._pool is not None:
+            self._pool.add_group(group)
+        elif self._is_complete:
             self._groups.append(group)
-            if self._pool_size:
-                rank_length(state, group)
         return group
 
     def _lease_from(self, group: Group, limit: int) -> int:
         """Return the number of new leases."""
-        state, session, task_ids = self._state, self._session, group.open_task_ids
-        if group.avoided_worker_id is not None and group.failed_accounts_by_task:
-            account = state.workers[session.worker_id].account
-            task_ids = list_retryable_tasks(state, group, account) or task_ids
+        state, worker, open_ids = self._state, self._worker, group.open_task_ids
+        task_ids = open_ids
+        if group.failed_accounts_by_task:
+            task_ids = list_retryable_tasks(state, group, worker.account) or open_ids
         task_ids = task_ids[: self._share if self._share < limit else limit]
         for task_id in task_ids:
-            sample = create_sample(state, session, group, task_id, self._version)
+            sample = create_sample(state, worker, group, task_id, self._version)
             take_open_task(state, group, task_id, sample.sample_id)
-            hold_lease(state, session, sample)
-            self.leases.append(sample)
-        if not group.open_task_ids:
-            if self._is_complete and group.avoided_worker_id is None:
-                self._groups[:] = [each for each in self._groups if each is not group]
-            else:
+            hold_lease(state.scheduling, worker, self._session, sample)
+            self._leases.append(reserve_first_tokens(state, sample, self._token_count))
+        if not open_ids:
+            if not self._is_complete or group.avoided_worker_id is not None:
                 self._limit = 0
+            elif self._pool is not None:
+                self._pool.remove_group(group)
+            else:
+                self._groups = [each for each in self._groups if each is not group]
         return len(task_ids)
 
     def _is_suitable(

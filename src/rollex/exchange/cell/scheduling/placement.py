@@ -5,21 +5,25 @@ distributions and need no floating-point function that could differ between repl
 (journal/placement.md).
 """
 
-from bisect import bisect_left, insort
+from bisect import bisect_left, bisect_right, insort
 from collections import Counter
+from operator import attrgetter
 
-from rollex.exchange.cell.scheduling.state import Group, RecentValues, Session
+from rollex.exchange.cell.scheduling.state import Group, RecentValues, SchedulingState
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.protocol.samples import Sample, SampleState
 
 _RANKED_COUNT = 64
 _MAX_POOL_SIZE = 16
+# Of one operation, this many sessions join the recent speeds.
+_MAX_RECORDED_SPEEDS = 4
 # The pool holds the tasks that the fleet leases in this share of a step, so that a group's members
 # still start together.
 _POOL_STEP_SHARE = 1 / 8
 # Samples that take less than this share of the version window need no placement.
 _MIN_WINDOW_SHARE = 1 / 16
 _LONG_WINDOW_SHARE = 1 / 4
+_get_length_rank = attrgetter("length_rank")
 
 
 def compute_pool_size(state: CellState) -> int:
@@ -38,17 +42,72 @@ def compute_pool_size(state: CellState) -> int:
     return min(group_count, _MAX_POOL_SIZE) if group_count > 1 else 0
 
 
-def rank_length(state: CellState, group: Group) -> None:
-    group.length_rank = _record_and_rank(
-        state.scheduling.recent_lengths, group.expected_token_count
-    )
+class Pool:
+    """Groups in order of their lengths' ranks.
 
+    The best for a session has the least sum of `opened_at_ms` and the difference between that rank
+    and the rank of the session's speed. A difference of 1 counts as a step's duration.
+    """
 
-def compute_misfits(state: CellState, session: Session, groups: list[Group]) -> list[float]:
-    """A group has a low value if its length ranks as the session's speed does, or if it is old."""
-    speed_rank = _record_and_rank(state.scheduling.recent_speeds, session.tokens_per_ms)
-    ms_per_rank = float(state.scheduling.step_duration_ms)
-    return [abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms for g in groups]
+    __slots__ = ("_keys_above", "_keys_below", "_ranks", "_recorded_count", "_scheduling", "groups")
+
+    def __init__(self, scheduling: SchedulingState, groups: list[Group]) -> None:
+        self._scheduling, self._recorded_count = scheduling, 0
+        for group in groups:
+            if group.length_rank < 0:
+                self._rank_length(group)
+        self.groups = groups = sorted(groups, key=_get_length_rank)
+        self._ranks: list[float] = [*map(_get_length_rank, groups)]
+        # Each group's sum, without the speed's term, for a speed rank below and above its own.
+        ms_per_rank = float(scheduling.step_duration_ms)
+        self._keys_above = [g.opened_at_ms + g.length_rank * ms_per_rank for g in groups]
+        self._keys_below = [g.opened_at_ms - g.length_rank * ms_per_rank for g in groups]
+
+    def add_group(self, group: Group) -> None:
+        scheduling, rank = self._scheduling, self._rank_length(group)
+        index, rank_ms = bisect_right(self._ranks, rank), rank * scheduling.step_duration_ms
+        self.groups.insert(index, group)
+        self._ranks.insert(index, rank)
+        self._keys_above.insert(index, group.opened_at_ms + rank_ms)
+        self._keys_below.insert(index, group.opened_at_ms - rank_ms)
+
+    def remove_group(self, group: Group) -> None:
+        index = bisect_left(self._ranks, group.length_rank)
+        while self.groups[index] is not group:
+            index += 1
+        del self.groups[index], self._ranks[index], self._keys_above[index], self._keys_below[index]
+
+    def rank_speed(self, tokens_per_ms: float) -> float:
+        speeds = self._scheduling.recent_speeds
+        if self._recorded_count < _MAX_RECORDED_SPEEDS or not tokens_per_ms:
+            self._recorded_count += tokens_per_ms > 0
+            return _record_and_rank(speeds, tokens_per_ms)
+        return bisect_left(speeds.by_value, tokens_per_ms) / len(speeds.by_value)
+
+    def find_best_group(self, speed_rank: float) -> Group:
+        """The pool must have a group."""
+        index = bisect_left(self._ranks, speed_rank)
+        below, above = self._keys_below[:index], self._keys_above[index:]
+        if not above:
+            return self.groups[below.index(min(below))]
+        key = min(above)
+        if below:
+            speed_ms = speed_rank * self._scheduling.step_duration_ms
+            if (key_below := min(below)) + speed_ms <= key - speed_ms:
+                return self.groups[below.index(key_below)]
+        return self.groups[index + above.index(key)]
+
+    def sort_groups(self, speed_rank: float) -> list[Group]:
+        ms_per_rank = self._scheduling.step_duration_ms
+        return sorted(
+            self.groups,
+            key=lambda g: abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms,
+        )
+
+    def _rank_length(self, group: Group) -> float:
+        lengths = self._scheduling.recent_lengths
+        group.length_rank = _record_and_rank(lengths, group.expected_token_count)
+        return group.length_rank
 
 
 def are_samples_long(state: CellState) -> bool:

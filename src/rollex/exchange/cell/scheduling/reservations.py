@@ -8,8 +8,30 @@ from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.operations import Extension
-from rollex.protocol.samples import Sample
-from rollex.protocol.segments import Segments, truncate_segments
+from rollex.protocol.samples import Lease, Sample
+from rollex.protocol.seeds import ALL_POSITIONS
+from rollex.protocol.segments import Segment, Segments, truncate_segments
+
+
+def reserve_first_tokens(state: CellState, sample: Sample, token_count: int) -> Lease:
+    if token_count >= (sample.sampling or state.settings.sampling).max_tokens:
+        token_count = ALL_POSITIONS
+    sample.reservations = (Segment(sample.version, token_count),)
+    return describe_lease(sample, token_count)
+
+
+def describe_lease(sample: Sample, token_count: int) -> Lease:
+    return Lease(
+        sample.sample_id,
+        sample.task_id,
+        sample.problem_index,
+        sample.seed,
+        sample.version,
+        sample.sampling,
+        sample.encoded_environment != b"",
+        token_count,
+        sample.noise_key,
+    )
 
 
 def extend_reservations(
@@ -19,19 +41,20 @@ def extend_reservations(
     secrets: list[tuple[int, bytes] | None] = []
     get_sample, latest_version = state.samples.get, state.version
     for worker_id, sample_id, requested in extensions:
-        sample, longer = get_sample(sample_id), None
-        if sample is not None and sample.worker_id == worker_id and sample.state is LEASED:
-            reserved = sample.reservations
-            last, reserved_last = requested[-1], reserved[-1]
-            if last.version == reserved_last.version and requested[:-1] == reserved[:-1]:
-                longer = requested if last.token_count > reserved_last.token_count else reserved
-            elif last.version <= latest_version:
-                longer = _find_longer(reserved, requested)
-        if sample is None or longer is None:
+        sample = get_sample(sample_id)
+        if (
+            sample is None
+            or sample.worker_id != worker_id
+            or sample.state is not LEASED
+            or requested[-1].version > latest_version
+        ):
             secrets.append(None)
-        else:
-            sample.reservations = longer
+        elif _is_prefix(sample.reservations, requested):
+            sample.reservations = requested
             secrets.append((sample.seed, sample.noise_key))
+        else:
+            is_repeat = _is_prefix(requested, sample.reservations)
+            secrets.append((sample.seed, sample.noise_key) if is_repeat else None)
     return secrets
 
 
@@ -49,14 +72,10 @@ def check_reserved(sample: Sample, token_count: int, segments: Segments) -> None
         )
 
 
-def _find_longer(first: Segments, second: Segments) -> Segments | None:
-    """Return the one that starts with all tokens of the other, or None if they conflict."""
-    if (len(first), first[-1].token_count) > (len(second), second[-1].token_count):
-        first, second = second, first
-    last, counterpart = first[-1], second[len(first) - 1]
-    is_prefix = (
-        last.version == counterpart.version
-        and last.token_count <= counterpart.token_count
-        and first[:-1] == second[: len(first) - 1]
-    )
-    return second if is_prefix else None
+def _is_prefix(shorter: Segments, longer: Segments) -> bool:
+    """Return whether `longer` starts with all tokens of `shorter`."""
+    index = len(shorter) - 1
+    if index >= len(longer) or (index and shorter[:index] != longer[:index]):
+        return False
+    last, counterpart = shorter[index], longer[index]
+    return last.version == counterpart.version and last.token_count <= counterpart.token_count

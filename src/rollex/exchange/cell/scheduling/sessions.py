@@ -162,5 +162,5 @@ def _resume_lease(state: CellState, session: Session, sample_id: int) -> bool:
     )
     if can_resume:
         take_open_task(state, state.get_group(sample.task_id), sample.task_id, sample_id)
-        hold_lease(state, session, sample)
+        hold_lease(state.scheduling, state.workers[session.worker_id], session, sample)
     return can_resume

@@ -79,7 +79,10 @@ def find_task_holder(state: CellState, task_id: int) -> Sample | None:
 
 def take_open_task(state: CellState, group: Group, task_id: int, sample_id: int) -> None:
     group.holder_ids[task_id % state.settings.group_size] = sample_id
-    _remove_open_task(state, group, task_id)
+    if len(group.open_task_ids) > 1:
+        group.open_task_ids.remove(task_id)
+    else:
+        _remove_open_task(state, group, task_id)
 
 
 def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: float) -> None:

@@ -57,7 +57,7 @@ def record_loss(state: CellState, worker: Worker, *, is_age_out: bool = False) -
     if worker.throttle_credit >= _DELIVERIES_PER_LOSS:
         # `loss_rate` falls slowly under the lower limit, so it still reflects earlier losses.
         worker.throttle_credit -= _DELIVERIES_PER_LOSS
-    elif worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
+    elif worker.loss_rate > _THROTTLE_LOSS_RATE and state.time_ms >= worker.throttled_until_ms:
         worker.throttle_credit = 0
         pause_ms = min(state.scheduling.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
@@ -77,7 +77,7 @@ def is_outage(state: CellState) -> bool:
 
 def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> int:
     """Return how many more leases the session may hold."""
-    if _is_paused(state, worker):
+    if state.time_ms < worker.throttled_until_ms:
         limit = worker.min_lease_limit
     elif worker.throttle_level:
         slot_count = min(session.slot_count, _MAX_AVERAGED_SLOTS)
@@ -92,10 +92,6 @@ def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> 
             limit = min(limit, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
     remaining_capacity = limit - len(session.leases)
     return remaining_capacity if remaining_capacity > 0 else 0
-
-
-def _is_paused(state: CellState, worker: Worker) -> bool:
-    return state.time_ms < worker.throttled_until_ms
 
 
 def get_fleet_window(state: CellState) -> float:

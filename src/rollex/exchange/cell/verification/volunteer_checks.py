@@ -50,8 +50,9 @@ def lease_volunteer_checks(
         digest = state.verification.checkable_ids.pop(sample.sample_id)
         state.verification.repeated_digests[sample.sample_id] = digest
         group = state.get_group(sample.task_id)
-        check = create_sample(state, session, group, sample.task_id, version, sample.sample_id)
-        hold_lease(state, session, check)
+        check = create_sample(state, checker, group, sample.task_id, version)
+        check.repeated_sample_id = sample.sample_id
+        hold_lease(state.scheduling, checker, session, check)
         state.verification.volunteer_checks[sample.sample_id] = check.sample_id
         checks.append(check)
     return checks
