@@ -24,6 +24,8 @@ from rollex.policies.int8.sampling import create_draws
 from rollex.policies.int8.tensors import create_seeded_file, view_tensors
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import SamplingParameters
+from rollex.weights.cache.applied_deltas import attach_delta
+from rollex.weights.format.delta import encode_delta
 
 CONFIG = {
     "vocab_size": 152_064,
@@ -67,23 +69,25 @@ class Int8Engine:
         return lambda: self.backend.compute_step(step, draws)
 
     def measure_versions(self, changed_share=0.001):
-        """Follow three new versions as a worker does, then alternate as a verifier does."""
+        """Follow new versions as a worker does, then alternate between two as a verifier does."""
         matrices = view_tensors(self.architecture, self.buffer).values()
         matrices = [matrix.reshape(-1) for matrix in matrices if matrix.ndim == 2]
-        current = 0
-        for version in 1, 2, 3, 2, 3, 4, 5, 6, 5, 6, 3:
-            for changed in range(min(current, version), max(current, version)):
-                random = np.random.default_rng(changed)
-                for matrix in matrices:
-                    matrix[
-                        random.integers(len(matrix), size=int(len(matrix) * changed_share))
-                    ] *= -1
-            weights = Weights(version, str(version).encode(), self.buffer)
-            started_at = time.perf_counter()
-            self.backend.load_weights(weights)
-            torch.cuda.synchronize()
-            print(f"version {current} to {version}: {time.perf_counter() - started_at:.3f} s")
-            current = version
+        base, target = Weights(0, b"0", bytes(self.buffer)), Weights(1, b"1", self.buffer)
+        for matrix in matrices:
+            matrix[self.random.integers(len(matrix), size=int(len(matrix) * changed_share))] ^= 1
+        delta = b"".join(encode_delta(base.buffer, target.buffer))
+        print(f"a delta of {len(delta) / 1e6:.1f} MB")
+        steps = [(version, ("delta", "upload")[version % 2]) for version in range(1, 7)]
+        steps += [(5, "first return")] + [(6, "return"), (5, "return")] * 2
+        previous = base
+        for version, kind in steps:
+            weights = Weights(version, b"%d" % version, (base, target)[version % 2].buffer)
+            if kind != "upload":
+                weights = attach_delta(weights, previous, delta)
+            started_at, cpu_started_s = time.perf_counter(), time.process_time()
+            self.backend.load_weights(previous := weights)
+            cpu_s = time.process_time() - cpu_started_s
+            print(f"{kind}: {time.perf_counter() - started_at:.3f} s, {cpu_s:.3f} s of CPU time")
 
 
 def measure_milliseconds(run_step):

@@ -98,7 +98,10 @@ class FaultyPolicy(SyntheticPolicy):
             _inject_fault("generate", request.prompt)
             if request.prompt == "echo":
                 threads = [pool["num_threads"] for pool in threadpool_info()]
-                raise ValueError(f"weights {weights.buffer[:20]!r}, threads {threads}")
+                deltas = [(sorted(each.weights_hashes), each.buffer[:]) for each in weights.deltas]
+                raise ValueError(
+                    f"deltas {deltas}, weights {weights.buffer[:20]!r}, threads {threads}"
+                )
         return super().generate_tokens(weights, requests)
 
 

@@ -46,6 +46,8 @@ class WeightsReference(Struct):
     version: int
     weights_hash: bytes
     buffer: BufferHandle
+    # The fields of each `AppliedDelta`.
+    deltas: list[tuple[frozenset[bytes], BufferHandle]] = []
 
 
 class Request(Struct, tag=True):

@@ -19,7 +19,7 @@ from rollex.execution.interface import Failure, build_failure
 from rollex.policies import load_policy
 from rollex.policies.interface import StepwisePolicy, ThreadedPolicy, can_switch_versions
 from rollex.protocol.errors import RollexError, UnavailableError
-from rollex.protocol.manifests import Weights
+from rollex.protocol.manifests import AppliedDelta, Weights
 from rollex.protocol.payloads import decode_payload
 from rollex.subprocesses import encode_frame, exit_with_parent, read_frames
 from rollex.weights.cache.memory import BufferHandle, open_shared_buffer
@@ -86,10 +86,18 @@ class _Server:
 
     def _open_weights(self, reference: calls.WeightsReference) -> Weights:
         handle = reference.buffer
+        path = Path(handle.path) if handle.path else None
+        deltas = tuple(
+            AppliedDelta(weights_hashes, self._open_buffer(delta_handle))
+            for weights_hashes, delta_handle in reference.deltas
+        )
+        buffer = self._open_buffer(handle)
+        return Weights(reference.version, reference.weights_hash, buffer, path, deltas)
+
+    def _open_buffer(self, handle: BufferHandle) -> mmap.mmap:
         if (buffer := self._buffers.get(handle)) is None:
             buffer = self._buffers[handle] = open_shared_buffer(handle)
-        path = Path(handle.path) if handle.path else None
-        return Weights(reference.version, reference.weights_hash, buffer, path)
+        return buffer
 
 
 def _take_standard_streams() -> tuple[BinaryIO, BinaryIO]:

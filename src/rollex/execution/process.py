@@ -138,7 +138,12 @@ class ChildProcess:
             if self._shared_copy is None or self._shared_copy[0] is not weights:
                 self._shared_copy = weights, copy_to_shared_buffer(buffer)
             buffer = self._shared_copy[1]
-        return calls.WeightsReference(weights.version, weights.weights_hash, buffer.handle)
+        deltas = [
+            (delta.weights_hashes, delta.buffer.handle)
+            for delta in weights.deltas
+            if isinstance(delta.buffer, SharedBuffer)
+        ]
+        return calls.WeightsReference(weights.version, weights.weights_hash, buffer.handle, deltas)
 
     def send_request(self, request: calls.Request | calls.Setup, reply_count: int) -> None:
         assert self._process is not None and self._process.stdin is not None

@@ -66,6 +66,13 @@ class Manifest(Struct, frozen=True):
         return self.min_version - self.context_version_count
 
 
+class AppliedDelta(Struct, frozen=True, eq=False):
+    """A delta file that keeps every tensor's offset, and the two versions that it connects."""
+
+    weights_hashes: frozenset[bytes]
+    buffer: bytes | mmap.mmap
+
+
 class Weights(Struct, frozen=True, eq=False):
     """One version on this machine: a safetensors file, in memory or mapped from `path`."""
 
@@ -73,6 +80,8 @@ class Weights(Struct, frozen=True, eq=False):
     weights_hash: bytes
     buffer: bytes | mmap.mmap
     path: Path | None = None
+    # The last few that led to it, oldest first, for a policy that keeps a copy on a device.
+    deltas: tuple[AppliedDelta, ...] = ()
 
 
 def list_snapshots(artifacts: Iterable[Artifact]) -> list[Artifact]:

@@ -17,7 +17,7 @@ from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.plugins import PluginError
 from rollex.policies import load_policy
 from rollex.policies.interface import Agreement
-from rollex.protocol.manifests import Weights
+from rollex.protocol.manifests import AppliedDelta, Weights
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.segments import Segment
@@ -172,6 +172,13 @@ async def test_child_has_the_requested_weights_and_one_blas_thread(start_runner)
         weights = Weights(version, bytes([version]) * 32, buffer)
         [echo] = await generate(runner, create_jobs("echo", token_counts={version: 1000}), weights)
         assert echo.detail.endswith(f"weights {buffer[:]!r}, threads [1]")
+
+
+async def test_child_gets_the_deltas_of_a_version(start_runner):
+    delta = AppliedDelta(frozenset((b"0", b"1")), copy_to_shared_buffer(b"changes"))
+    weights = Weights(0, bytes(32), b"weights", deltas=(delta,))
+    [echo] = await generate(await start_runner(), create_jobs("echo"), weights)
+    assert "deltas [([b'0', b'1'], b'changes')]" in echo.detail
 
 
 async def test_running_jobs_join_leave_and_switch_versions(start_runner, tmp_path):

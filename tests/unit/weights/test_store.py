@@ -5,10 +5,12 @@ import shutil
 import threading
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.protocol.errors import CorruptDataError, RefusedError, UnavailableError
 from rollex.protocol.manifests import Weights
@@ -20,6 +22,7 @@ from rollex.weights.cache.routes import find_cheapest_route
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.cache.storage import DiskStorage, MemoryStorage, SharedMemoryStorage
 from rollex.weights.cache.store import WeightStore
+from rollex.weights.format.delta import encode_delta
 from tests.support.weights import VersionChain
 
 
@@ -118,6 +121,30 @@ async def test_update_is_in_place_unless_the_base_is_pinned(
     assert contents_at_pause == [chain.versions[1].buffer]
     assert store.get_newest(5).buffer is buffer
     assert store.get_newest(1) is None
+
+
+async def test_version_has_the_last_deltas_unless_one_is_large(tmp_path: Path) -> None:
+    chain = VersionChain()
+    await chain.publish_versions(12, changed_share=0.0002)
+    store = await open_store(chain, DiskStorage(tmp_path))
+    await read_version(store, chain, 11)
+    deltas = store.get_newest(11).deltas
+    assert len(deltas) > 1
+    assert sum(len(delta.buffer) for delta in deltas) <= len(chain.versions[0].buffer) / 256
+    for delta, (base, target) in zip(deltas[::-1], [*pairwise(chain.versions)][::-1], strict=False):
+        assert delta.weights_hashes == {base.weights_hash, target.weights_hash}
+        assert delta.buffer[:] == b"".join(encode_delta(base.buffer, target.buffer))
+    await chain.publish_versions(changed_share=0.1)
+    await read_version(store, chain, 12)
+    assert store.get_newest(12).deltas == ()
+
+
+@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="only Linux reuses a buffer's path")
+def test_handle_of_a_freed_buffer_does_not_open_its_successor() -> None:
+    handle = copy_to_shared_buffer(b"first").handle
+    successor = copy_to_shared_buffer(b"other")
+    with pytest.raises(FileNotFoundError):
+        open_shared_buffer(replace(handle, path=successor.handle.path))
 
 
 async def test_interrupted_update_leaves_no_version(chain: VersionChain, tmp_path: Path) -> None:

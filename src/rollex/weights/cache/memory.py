@@ -24,6 +24,8 @@ class BufferHandle(Struct, frozen=True):
     name: str
     size: int
     path: str | None = None
+    # Once the buffer is freed, `path` may name another file.
+    inode: int | None = None
 
 
 class SharedBuffer(mmap.mmap):
@@ -42,7 +44,7 @@ def read_memory_limit() -> int:
 
 def create_shared_buffer(size: int) -> SharedBuffer:
     # macOS allows 31 characters.
-    name, path = f"rollex-{secrets.token_hex(10)}", None
+    name, path, inode = f"rollex-{secrets.token_hex(10)}", None, None
     if sys.platform == "win32":
         buffer = SharedBuffer(-1, size, tagname=name)
     elif hasattr(os, "memfd_create"):
@@ -50,6 +52,7 @@ def create_shared_buffer(size: int) -> SharedBuffer:
         descriptor = os.memfd_create(name)
         os.ftruncate(descriptor, size)
         buffer, path = SharedBuffer(descriptor, size), f"/proc/{os.getpid()}/fd/{descriptor}"
+        inode = os.fstat(descriptor).st_ino
         weakref.finalize(buffer, os.close, descriptor)
         with contextlib.suppress(AttributeError, OSError):
             buffer.madvise(mmap.MADV_HUGEPAGE)
@@ -58,7 +61,7 @@ def create_shared_buffer(size: int) -> SharedBuffer:
         with contextlib.closing(SharedMemory(name, create=True, size=size)) as memory:
             buffer = _map_named_memory(name, size, mmap.ACCESS_WRITE)
         weakref.finalize(buffer, memory.unlink)
-    buffer.handle = BufferHandle(name, size, path)
+    buffer.handle = BufferHandle(name, size, path, inode)
     return buffer
 
 
@@ -86,6 +89,8 @@ def open_shared_buffer(handle: BufferHandle) -> mmap.mmap:
     if handle.path is None:
         return _map_named_memory(handle.name, handle.size, mmap.ACCESS_READ)
     with Path(handle.path).open("rb") as file:
+        if os.fstat(file.fileno()).st_ino != handle.inode:
+            raise FileNotFoundError(f"the shared buffer {handle.name} has been freed")
         return mmap.mmap(file.fileno(), handle.size, access=mmap.ACCESS_READ)
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.manifests import Artifact, Manifest, Weights, list_snapshots
+from rollex.weights.cache.applied_deltas import attach_delta
 from rollex.weights.cache.download import Download
 from rollex.weights.cache.downloads import DownloadCache
 from rollex.weights.cache.memory import SharedBuffer
@@ -273,6 +274,8 @@ class WeightStore:
             is_checked = not self.defers_hashes or base_version == self._restored_version
             is_checked |= artifact.version >= manifest.min_context_version
             weights = await self._apply_delta(artifact, base, delta, is_checked)
+            if self.updates_in_place and delta.keeps_layout(base.buffer):
+                weights = attach_delta(weights, base, download.buffer)
         self.add_version(weights)
         if saved is not None:
             saved.append_version(weights, base, download, self._downloads.count_free_bytes())

@@ -154,6 +154,18 @@ class Delta:
             writes.append(write)
         return Patch(hasher.digest(), partial(_run_writes, writes, self.target_size))
 
+    def iterate_changed_offsets(self) -> Iterator[NDArray[np.intp]]:
+        """Yield for each block the ascending offsets of all bytes of its changed elements."""
+
+        def decode_offsets(item: tuple[int, _Block]) -> NDArray[np.intp]:
+            offset, block = item
+            width = block.element_width
+            with _report_invalid_block(offset):
+                positions = _decode_positions(block, _create_decompressor(block.size // width))
+            return (positions[:, None] * width + np.arange(offset, offset + width)).ravel()
+
+        return map(decode_offsets, self._blocks)
+
     def _revert_block(self, block_index: int, content: Buffer) -> None:
         """Turn `content`, a copy of one block of the target, into the base's."""
         offset, block = self._blocks[block_index]
@@ -302,17 +314,25 @@ def _copy_block(base: Buffer, block: _Block, output: Buffer) -> NDArray[Any]:
     return elements
 
 
-def _decode_changes(block: _Block, elements: NDArray[Any]) -> tuple[NDArray[np.intp], NDArray[Any]]:
-    decompressor = zstandard.ZstdDecompressor(format=zstandard.FORMAT_ZSTD1_MAGICLESS)
+def _create_decompressor(element_count: int) -> Callable[[memoryview], NDArray[np.uint8]]:
+    """No stream has more bytes than its block has elements."""
+    open_reader = zstandard.ZstdDecompressor(format=zstandard.FORMAT_ZSTD1_MAGICLESS).stream_reader
+    return lambda stream: np.frombuffer(open_reader(stream).read(element_count), np.uint8)
 
-    def decompress(stream: memoryview) -> NDArray[np.uint8]:
-        # No stream has more bytes than the block has elements.
-        return np.frombuffer(decompressor.stream_reader(stream).read(len(elements)), np.uint8)
 
+def _decode_positions(
+    block: _Block, decompress: Callable[[memoryview], NDArray[np.uint8]]
+) -> NDArray[np.intp]:
     positions = _decode_gaps(decompress(block.gaps))
     if block.low_gaps is not None:
         indexes, low_gaps = np.arange(len(positions)), np.frombuffer(block.low_gaps, np.uint8)
         positions = ((positions - indexes) << 8) + np.cumsum(low_gaps, dtype=np.intp) + indexes
+    return positions
+
+
+def _decode_changes(block: _Block, elements: NDArray[Any]) -> tuple[NDArray[np.intp], NDArray[Any]]:
+    decompress = _create_decompressor(len(elements))
+    positions = _decode_positions(block, decompress)
     planes = np.zeros((len(positions), block.element_width), np.uint8)
     for plane_index, stream in enumerate(block.difference_planes):
         planes[:, plane_index] = decompress(stream)

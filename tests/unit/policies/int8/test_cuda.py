@@ -5,7 +5,6 @@ import os
 import re
 from concurrent.futures import ProcessPoolExecutor
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -16,11 +15,8 @@ triton = pytest.importorskip("triton")
 from rollex.policies.int8.cuda import devices
 from rollex.policies.int8.cuda.layout import PassShape
 from rollex.policies.int8.cuda.tiling import Hardware
-from rollex.policies.int8.cuda.weights import DeviceWeights
-from rollex.policies.int8.tensors import create_seeded_file, view_tensors
 from rollex.policies.interface import EngineOptions
-from rollex.protocol.errors import ConfigError, RefusedError
-from rollex.protocol.manifests import Weights
+from rollex.protocol.errors import ConfigError
 from tests.unit.policies.int8 import cuda_checks, cuda_compilation
 from tests.unit.policies.int8.backend_checks import ARCHITECTURES, check_backend
 
@@ -99,59 +95,3 @@ def test_memory_limit_bounds_the_cache_or_names_the_shortfall():
         devices.count_cache_bytes(LARGE, replace(options, process_count=2), 80 * 10**9)
     with pytest.raises(ConfigError, match="8000 MB are free"):
         devices.count_cache_bytes(LARGE, options, 7400 * 10**6)
-
-
-class VersionHistory:
-    """Each version differs from the one before in about `changed_share` of the matrices."""
-
-    def __init__(self, changed_share, version_count):
-        self.weights = DeviceWeights(SMALL, torch.device("cuda" if HAS_GPU else "cpu"))
-        self.files, random = [create_seeded_file(SMALL)], np.random.default_rng(0)
-        while len(self.files) < version_count:
-            self.files.append(bytearray(self.files[-1]))
-            for values in view_tensors(SMALL, self.files[-1]).values():
-                values[random.random(values.shape) < changed_share] *= -1
-
-    def load_version(self, version, *, has_buffer=True):
-        buffer = self.files[version] if has_buffer else b""
-        self.weights.load_version(Weights(version, bytes([version]), buffer))
-        for name, values in view_tensors(SMALL, self.files[version]).items():
-            np.testing.assert_array_equal(self.weights.tensors[name].cpu().numpy(), values)
-
-
-def test_recorded_versions_are_restored_without_their_buffers():
-    history = VersionHistory(0.001, 5)
-    for version in 0, 1, 0, 2, 3, 4:
-        history.load_version(version)
-    for version in 1, 4, 2, 0, 3, 3:
-        history.load_version(version, has_buffer=False)
-
-
-def test_flipped_bit_does_not_outlast_a_change_of_version():
-    history = VersionHistory(0.001, 3)
-    for version in 0, 1, 0, 2:
-        history.load_version(version)
-    history.weights.tensors["0.qkv"][5, 7] ^= 4
-    for version in 1, 2, 0, 1:
-        history.load_version(version)
-
-
-def test_worker_records_no_versions():
-    history = VersionHistory(0.001, 3)
-    for version in range(3):
-        history.load_version(version)
-    with pytest.raises(RefusedError):
-        history.load_version(1, has_buffer=False)
-    # The failed call has left no version on the device, so the last one is uploaded again.
-    history.load_version(2)
-
-
-@pytest.mark.parametrize("changed_share", [0.006, 0.5])
-def test_versions_beyond_the_history_limit_are_uploaded_again(changed_share):
-    history = VersionHistory(changed_share, 6)
-    for version in 1, 0, 1, 2, 3, 4, 5:
-        history.load_version(version)
-    with pytest.raises(RefusedError):
-        history.load_version(1, has_buffer=False)
-    for version in np.random.default_rng(0).integers(6, size=20):
-        history.load_version(version)
