@@ -47,6 +47,8 @@ DEFAULT_FLAG_RATE = 0.015
 _LAG_OFFSETS = 2.0 ** np.arange(-2, 6)
 # With the smallest offset. They apply until enough re-executed samples have been measured.
 _INITIAL_THRESHOLDS = Deviation(margin=0.5, corrected_margin=0.1, log_odds_gap=0.3)
+# Added to those, per nat of the policy's `rounding_gap`: see journal/screen-any-trainer.md.
+_ROUNDING_FACTORS = Deviation(margin=8, corrected_margin=3, log_odds_gap=4)
 # In nats at any lag. A re-execution would accept a deviation that is much smaller.
 _MIN_THRESHOLD = 0.005
 # Each statistic's share of the honest samples that are flagged.
@@ -55,6 +57,8 @@ _FLAG_SHARES = Deviation(margin=0.35, corrected_margin=0.5, log_odds_gap=0.15)
 _MIN_RAISING_COUNT = 32
 _MIN_LOWERING_COUNT = 200
 _MAX_CALIBRATION_COUNT = 2048
+# The largest values, from which a quantile beyond all values is extrapolated.
+_TAIL_COUNT = 6
 _MAX_CALIBRATIONS_PER_CLAIM = 32
 # In nats per version. A language model's logits of the wrong positions have a gap above 10.
 _MAX_HONEST_MEDIAN_GAP = 1.0
@@ -78,7 +82,8 @@ def create_screen(
             f"run.policy {client.settings.policy.name!r} has no method draw_token_noise, "
             "which the seeded screen needs"
         )
-    screen = SeededScreen(partial(measure_samples, policy, compute_logits), honest_flag_rate)
+    measure_deviations = partial(measure_samples, policy, compute_logits)
+    screen = SeededScreen(measure_deviations, honest_flag_rate, getattr(policy, "rounding_gap", 0))
     return lambda samples: screen.select_suspects(samples, client.step)
 
 
@@ -94,17 +99,20 @@ class SeededScreen:
 
     The thresholds are quantiles over re-executed samples, which are known to be honest, so
     forgers cannot raise them. `measure_deviations` runs the trainer's forward pass.
+    `rounding_gap` is the median `log_odds_gap` that the workers' arithmetic causes at lag 0.
     """
 
     def __init__(
         self,
         measure_deviations: Callable[[Sequence[TrainingSample]], Sequence[Deviation]],
         honest_flag_rate: float = DEFAULT_FLAG_RATE,
+        rounding_gap: float = 0.0,
     ) -> None:
         if not 0 <= honest_flag_rate <= 1:
             raise ValueError(f"honest_flag_rate is {honest_flag_rate}; expected 0 to 1")
         self._measure_deviations = measure_deviations
         self._honest_flag_rate = honest_flag_rate
+        self._rounding_allowances = rounding_gap * np.array(_ROUNDING_FACTORS)
         # Each row is a lag and then a `Deviation`.
         self._honest_rows: deque[list[float]] = deque(maxlen=_MAX_CALIBRATION_COUNT)
         self._has_reported_wrong_logits = False
@@ -127,16 +135,15 @@ class SeededScreen:
 
     def _compute_thresholds(self, lags: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return [sample, statistic] for `lags` [sample, 1]."""
-        initial = np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS)
+        initial = np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS) + self._rounding_allowances
         if len(self._honest_rows) < _MIN_RAISING_COUNT:
             return initial
         honest_lags, deviations = np.hsplit(np.array(self._honest_rows), [1])
         self._report_wrong_logits(float(np.median(deviations[:, -1:] / (honest_lags + 1))))
         offset = _fit_lag_offset(honest_lags, deviations[:, -1:])
         columns = (deviations / (honest_lags + offset)).T
-        # With this method a new sample exceeds the quantile at the stated rate, on average.
         quantiles = [
-            np.quantile(column, 1 - self._honest_flag_rate * share, method="weibull")
+            _estimate_quantile(column, self._honest_flag_rate * share)
             for column, share in zip(columns, _FLAG_SHARES, strict=True)
         ]
         can_lower = np.count_nonzero(honest_lags) >= _MIN_LOWERING_COUNT
@@ -152,6 +159,22 @@ class SeededScreen:
                 "sample.build_sequence(prompt_ids).input_ids, with no padding on the right",
                 median_gap,
             )
+
+
+def _estimate_quantile(values: NDArray[np.float64], tail_share: float) -> float:
+    """Return the value that a new sample exceeds with probability `tail_share`, on average.
+
+    It exceeds the maximum of n values with probability 1 / (n + 1). Beyond that, this assumes an
+    exponential tail.
+    """
+    expected_count = tail_share * (len(values) + 1)
+    if expected_count >= 1:
+        return float(np.quantile(values, 1 - tail_share, method="weibull"))
+    if expected_count == 0:
+        return np.inf
+    tail = np.sort(values)[-_TAIL_COUNT - 1 :]
+    factor = (len(tail) / expected_count) ** (1 / _TAIL_COUNT) - 1
+    return float(max(tail[-1], tail[0] + factor * (tail - tail[0]).sum()))
 
 
 def _fit_lag_offset(lags: NDArray[np.float64], gaps: NDArray[np.float64]) -> float:

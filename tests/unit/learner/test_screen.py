@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from rollex import ConfigError, RunSettings, create_screen
 from rollex.learner.screen import Deviation, SeededScreen
 from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.run import PluginSpec
+from tests.support.int8_models import create_policy_file
 from tests.support.training import create_trainer, generate_samples
 
 TRAINER = create_trainer()
@@ -110,3 +112,26 @@ def test_logits_that_contradict_most_honest_samples_are_reported_once(
     samples = [create_sample(key, is_reexecuted=True) for key in range(40)]
     calibrate_screen([14.0] * large_gap_count + [1.0] * 40, samples)
     assert caplog.text.count("input_ids") == expected_count
+
+
+def test_the_initial_thresholds_allow_for_the_rounding_of_the_policy():
+    deviations = [Deviation(0.7, 0.12, 0.45), Deviation(3.9, 3.9, 0.12)]
+    samples = [create_sample(key, version=0) for key in range(2)]
+    assert SeededScreen(lambda _: deviations).select_suspects(samples, 0) == [0, 1]
+    spec = PluginSpec("int8", {"model": "absent", "policy_file": create_policy_file()})
+    client = SimpleNamespace(settings=RunSettings(policy=spec), step=0)
+    with patch("rollex.learner.screen.measure_samples", return_value=deviations):
+        assert create_screen(client, None)(samples) == [1]
+
+
+@pytest.mark.parametrize("calibration_count", [32, 160])
+def test_few_reexecuted_samples_give_about_the_requested_flag_rate(calibration_count):
+    random, flagged_count = np.random.default_rng(0), 0
+    calibration = [create_sample(1, is_reexecuted=True)] * 32
+    tested = [create_sample(0)] * 200
+    for _ in range(200):
+        screen = SeededScreen(lambda samples: random.exponential(5, (len(samples), 3)))
+        for _ in range(calibration_count // 32):
+            screen.select_suspects([tested[0], *calibration], 1)
+        flagged_count += len(screen.select_suspects(tested, 1))
+    assert flagged_count / 200**2 == pytest.approx(0.015, abs=0.006)

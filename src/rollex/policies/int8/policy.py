@@ -44,6 +44,8 @@ class Int8Policy(EpisodeTextPolicy):
 
     batch_size = 16
     uses_position_seeds = True
+    # For the seeded screen: the median log-odds gap from a float32 trainer's SmolLM2, in nats.
+    rounding_gap = 0.12
     draw_token_noise = staticmethod(draw_token_noise)
     create_sample_file = staticmethod(create_sample_file)
 
