@@ -231,10 +231,10 @@ class LlamaRunner:
             durations.append(statistics.median(seconds))
         return batch_size / min(durations)
 
-    def measure_audit(self, length):
-        rows = [(0, position) for position in range(length + AUDITED_TOKEN_COUNT)]
+    def measure_audit(self, length, output_count=AUDITED_TOKEN_COUNT):
+        rows = [(0, position) for position in range(length + output_count)]
         return len(rows) / min(
-            measure_seconds(self.compute_rows, context, rows, AUDITED_TOKEN_COUNT)
+            measure_seconds(self.compute_rows, context, rows, output_count)
             for context in self.create_contexts(1, len(rows))
         )
 
