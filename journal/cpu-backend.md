@@ -45,6 +45,19 @@ instructions. The list took 4% of the kernel's time. Sign extension to 16 bits, 
 
 **A wrong guess:** that LLVM would order the loads to fit the registers. AVX-VNNI first took 26.7 for 32 rows. Loading the smaller operand set first gave 17.5.
 
+**A second design for AVX2** sums several `vpmaddubsw` in 16 bits before it widens them. The sums wrap, and a term per row and group cancels the weights' offset. They are exact if the
+norms of a group's weights and activations multiply to less than 2^15, and exceptions would join the row's list. A prototype without those checks bounds its gain. CPU time of a whole step, on one thread:
+
+| Products per 16-bit sum | Instructions per 32 products | Decode 32 | Prefill of 128 |
+|---|---|---|---|
+| 2 (kept) | 3 | 145 | 385 |
+| 8 | 2.5 | 137 | 390 |
+| 16 | 2.25 | 137 | 376 |
+
+I had expected 12 to 20%. By my count, checking the weights' norms alone would cost 9% of the products at 32 rows, so it was dropped. Processors with one integer multiplier, such as Zen 2, might gain more.
+**So AVX2 cannot reach 6 times 0.6.0 here.** Its peak is only twice that of float32, and the products, at 46 billion per second on one thread, already run at about the measured peak of 47.
+They are 72% of a decoding step. That one-thread share is far above the 46% that four threads reached on the overloaded machine.
+
 ## AMX
 
 Row-major weights can only be the first operand, so each thread packs the activations, and transposes the sums.
@@ -61,6 +74,12 @@ Row-major weights can only be the first operand, so each thread packs the activa
 | Prefetch every second line | 135M, decode 32 | 14.8 | 16.4 | No |
 | Prefetch while storing the sums | 360M, decode 32 | 30.3 | 31.4 | No |
 | Tasks of 128 KiB; 2 MiB, not 512 KiB | 1.5B, decode 32 | 93 | 100; 88 | No: large tasks would balance unequal cores badly |
+
+**A second design** packs each panel of weights instead, and makes the activations the first operand, so no sum needs transposing. It gave equal results. On one thread, a step took 49 instead of 44
+for decode 32, 79 instead of 78 for 128 rows, 169 instead of 170 for 256, and 351 instead of 387 for 512. Steps have about 256 rows, so it was dropped.
+
+The peak is that of products within the L1 cache, which oneDNN does not approach here either. On one thread, the products of a 135M prefill took 104 with its `qlinear` on packed weights, and 81
+with ours, in separate runs. Everything else in that step took 50, and 180 at position 1,500, where the peak would allow 20 for the products.
 
 AMX stays far from its peak. For a 135M prefill the products took 34; with their outputs kept in the L1 cache, 26; without storing them, 23. Applying SwiGLU before the store would halve the largest output.
 It was not built, since it could save about a tenth, on small models and server processors only. In attention, the specification's unfused softmax takes more time than the tile products.

@@ -44,19 +44,28 @@ in shared memory, because the page table's load takes stages too; five keep two.
 
 ## Changing version
 
-A step changes about 0.1% of 7.6 GB. The engine's process sees only the updated buffer.
+A step changes about 0.1% of 7.6 GB. At first the engine's process saw only the updated buffer, and uploaded all of it. By the buses' nominal rates,
+that takes about 0.35 s on PCIe 4.0 x16, and 1.2 s on 3.0 x8. For verifiers, the upload also recorded the XOR of the two versions. That design is
+in the parent of the commit "Apply deltas on the GPU instead of uploading each version".
 
-| Design | Cost for 7.6 GB | |
-|---|---|---|
-| Decode the delta again in the engine's process, and scatter it | 0.5 core-seconds, and 38 MB on the bus | Not built: it needs the delta files and their route from the weight store |
-| Upload everything through pinned buffers, on 4 threads | 1.3 to 1.5 core-seconds, and 7.6 GB on the bus | Chosen for new versions |
-| Record the XOR during that upload | 61 MB of host memory per version | Chosen for earlier versions |
+Now the weight store attaches to each version the last deltas that led to it, in shared memory. The backend decodes only their offsets, reads the bytes at those offsets
+from the new version, and scatters them on the device. Adding the deltas' differences would save that read. But offsets alone work in both directions and in any order,
+so one mechanism serves workers, skipped versions and verifiers, and the XOR records are gone.
 
-The CPU times are 16 times those for 476 MB on a busy EPYC. By the buses' nominal rates, an upload takes about 0.35 s on PCIe 4.0 x16,
-and 1.2 s on 3.0 x8: 1% and 4% of a 30 s step. The first design is the next step for narrow buses.
+CPU seconds for 474 MB, with host tensors in place of the device's and without the checksum, three runs each on a busy core:
 
-The first version of the third design would have kept a flipped bit for good, since the engine takes its
-reference for hardware faults after each change. A checksum now makes it upload instead.
+| | 0.1% changed, a delta of 0.8 MB | 0.25%, 1.8 MB | Bytes on the bus, at 0.1% |
+|---|---|---|---|
+| Upload | 0.15 to 0.18 | 0.15 to 0.17 (two runs) | 474 MB |
+| Delta | 0.029 to 0.045 | 0.083 to 0.084 (two runs) | 2.4 MB |
+| A delta that is already decoded | 0.017 to 0.026 | | 2.4 MB |
+
+The upload has four threads and the delta one, so the store attaches deltas only up to 1/256 of the model, which is the second column.
+
+Unlike an upload, a delta keeps a bit that has flipped on the device, and the engine takes its reference for hardware faults after each change.
+So the backend first compares the sum of the device's words with that after the last change, and uploads if they differ.
+
+A delta's shared buffer lives only as long as its versions, and Linux reuses its path under `/proc`. A child that opened it late could have got another delta, so a handle now has the inode too.
 
 ## Open
 

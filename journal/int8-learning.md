@@ -90,8 +90,7 @@ The full disk left a partial checkpoint behind, which the trainer now deletes.
 
 The first export's fidelity check makes a forward pass, after which FSDP2 keeps the parameters gathered. `train_torchrun.py` therefore crashed on a resume until it resharded first.
 
-**The screen** on int8 samples at lag 0 flagged 28 of 30 honest ones before calibration, whose initial thresholds assume float32. After 160 re-executed samples it flagged 5 of 120, and 28 of 30 with another seed.
-The cost is re-executions early in each session.
+**The screen** at first flagged 28 of 30 honest int8 samples before calibration: see [the causes](screen-any-trainer.md#int8-samples).
 
 ## The GSM8K example that this replaces
 

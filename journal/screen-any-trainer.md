@@ -42,6 +42,28 @@ A trainer's float32 parameters are not the published bfloat16 weights, so a samp
 Each screen used to remember its own suspects, to keep them out of its quantiles. A cleared suspect can return to another rank or a
 restarted learner, so the ledger now records `was_withheld`. I did not measure the bias that this prevents.
 
+## int8 samples
+
+The screen flagged 28 of 30 honest `int8` samples before calibration, and 5 of 120 after 160 calibration samples. There were two causes.
+
+- **The initial thresholds assumed float32 workers.** At lag 0 they allowed a log-odds gap of 0.075, and int8's rounding alone gives a median of 0.12.
+  A policy now states that median as `rounding_gap`, and the three thresholds rise by 8, 3 and 4 times it. I chose those factors from the first 256 short samples below.
+- **A quantile beyond the calibration samples was clamped to their maximum.** A new sample exceeds the maximum of n with probability 1 / (n + 1), for each of three
+  statistics, so the target was out of reach below 444 samples, for any policy. An exponential tail through the seven largest values now extrapolates it.
+
+SmolLM2-135M-Instruct at lag 0, against its float32 logits, in process: 384 word problems with 21 tokens on average at temperature 0.8, and 192 chat answers with 115 at 1.0.
+Each cell is the percent of the other honest samples that are flagged, short and then long, as the mean of 400 random splits. The target is 1.5.
+
+| Calibration samples | 0 | 32 | 64 | 160 |
+|---|---|---|---|---|
+| Before | 86; 99 | 7.8; 8.4 | 4.4; 3.8 | 1.8; 1.9 |
+| Only `rounding_gap` | 0.3; 0.5 | 0.3; 0.5 | 0.3; 0.5 | 0.3; 0.6 |
+| Only the tail | 86; 99 | 2.8; 2.1 | 1.7; 1.9 | 1.7; 1.8 |
+| Both | 0.3; 0.5 | 0.2; 0.5 | 0.3; 0.5 | 0.3; 0.7 |
+
+Short samples with another seed were flagged in 98 to 99% before, and in 97% now. The tail matters for a model that loses more to int8 than SmolLM2 does.
+Adding the tail's spread to the maximum, instead of to the seventh value, gave 2.1% on exponential data.
+
 ## Mistakes
 
 - My first records included the samples that had just been trained on. They deviate more, and the screen never sees one.

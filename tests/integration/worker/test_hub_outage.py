@@ -182,3 +182,18 @@ async def test_run_without_stored_files_outlasts_a_moved_branch(tmp_path, monkey
     spec = PluginSpec("huggingface", {"model": "example/model"})
     assert fingerprints[0] != fingerprints[1]
     assert await compute_run_fingerprint(spec, fingerprints[0]) == fingerprints[0]
+
+
+def test_timeout_that_would_overflow_a_tls_connection_is_lowered(monkeypatch):
+    model_files = pytest.importorskip("rollex.policies.huggingface.model_files")
+    constants, timeouts_ms = pytest.importorskip("huggingface_hub.constants"), []
+
+    def record_timeout(*_arguments, **_options):
+        timeouts_ms.append(1000 * constants.HF_HUB_ETAG_TIMEOUT)
+        return "snapshot"
+
+    monkeypatch.setattr(constants, "HF_HUB_ETAG_TIMEOUT", 1_500_000_000)
+    monkeypatch.setattr(model_files, "snapshot_download", record_timeout)
+    monkeypatch.setattr(model_files, "_find_hub_outage", lambda *_: None)
+    model_files._download_files("example/model", None)
+    assert max(timeouts_ms) < 2**31
