@@ -135,7 +135,8 @@ class SeededScreen:
 
     def _compute_thresholds(self, lags: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return [sample, statistic] for `lags` [sample, 1]."""
-        initial = np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS) + self._rounding_allowances
+        initial = np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS)
+        initial += self._rounding_allowances
         if len(self._honest_rows) < _MIN_RAISING_COUNT:
             return initial
         honest_lags, deviations = np.hsplit(np.array(self._honest_rows), [1])
