@@ -20,6 +20,7 @@ from rollex.exchange.cell.scheduling.deliveries import record_delivery
 from rollex.protocol import commands
 from rollex.protocol.messages import Release
 from rollex.protocol.operations import AttachSession, LeaseRequest, ReleaseLeases, UpdateSessions
+from rollex.protocol.run import SamplingParameters
 from rollex.protocol.segments import Segment, count_tokens, extend_segments
 from tests.support.exchange import Harness, hash_text
 
@@ -31,7 +32,12 @@ LOST_SHARE = 0.002
 
 class Fleet(Harness):
     def __init__(self, worker_count):
-        super().__init__(problem_count=100_000, group_size=8, max_batch_samples=6 * worker_count)
+        super().__init__(
+            problem_count=100_000,
+            group_size=8,
+            max_batch_samples=6 * worker_count,
+            sampling=SamplingParameters(100_000),
+        )
         self.rng, self.durations_s, self.delivery_count = random.Random(0), Counter(), 0
         self.process_count = -(-worker_count // WORKERS_PER_PROCESS)
         self.sequences = Counter()
@@ -149,7 +155,7 @@ class Fleet(Harness):
                 extended = extend_segments(segments, version, count_tokens(segments) + 1000)
                 reservations[sample_id] = extended
                 extensions.append((worker_id, sample_id, extended))
-        self.update_sessions("extension", gateway_id, extensions=extensions)
+        assert all(self.update_sessions("extension", gateway_id, extensions=extensions).secrets)
 
     def print_costs(self, unit, count):
         costs = {name: 1e6 * duration_s / count for name, duration_s in self.durations_s.items()}

@@ -305,6 +305,7 @@ class History:
         is_failure = is_hard and lease.sample_id not in session.slow_ids
         if is_failure or self.draw_bool(0.02):
             release = Release([lease.sample_id] * 2, is_failure, chr(65 + lease.task_id % 26))
+            release.exceeds_memory = lease.task_id % 7 == 0
             operation = o.ReleaseLeases(session.worker_id, session.session_id, release)
             self.submit_operation(session, operation)
             return

@@ -186,8 +186,8 @@ class Volunteer:
             self.submit(leases[-1])
         return leases
 
-    def release(self, lease, is_failure=False, detail=""):
-        release = Release([lease.sample_id], is_failure, detail)
+    def release(self, lease, is_failure=False, detail="", exceeds_memory=False):
+        release = Release([lease.sample_id], is_failure, detail, exceeds_memory)
         self.harness.apply_operation(ReleaseLeases(self.worker_id, self.session_id, release))
 
 

@@ -135,6 +135,7 @@ class GatedRunner(InlineRunner):
         self.permits = permits
         self.running_ids = set()
         self.is_failing = False
+        self.failure = Failure("planted failure")
 
     async def generate_payloads(self, jobs):
         versions, sample_ids = self._weights, {job.sample_id for job in jobs}
@@ -144,7 +145,7 @@ class GatedRunner(InlineRunner):
         finally:
             self.running_ids -= sample_ids
         if self.is_failing:
-            return [Failure("planted failure")] * len(jobs)
+            return [self.failure] * len(jobs)
         return self._generate_on_versions(versions, jobs)
 
 

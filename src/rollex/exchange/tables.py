@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 from msgspec import Struct, field
 
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.samples import Sample, get_page_index
+from rollex.protocol.samples import Sample
 
 # A set whose order is defined.
 IdSet = dict[int, None]
@@ -49,14 +49,6 @@ class SampleTable(Struct, array_like=True):
             return [pages[(key - 1) // size][(key - 1) % size] for key in sample_ids]
         except LookupError:
             return [sample for key in sample_ids if (sample := self.get(key)) is not None]
-
-    def iterate_range(self, first_id: int, last_id: int) -> Iterator[Sample]:
-        """Yield the samples from `first_id` to `last_id`, inclusive, that are in the table."""
-        for page_index in range(get_page_index(first_id), get_page_index(last_id) + 1):
-            offset = page_index * SAMPLES_PER_ARCHIVE_PAGE
-            page = self.pages.get(page_index, [])
-            for index in range(max(0, first_id - 1 - offset), min(len(page), last_id - offset)):
-                yield page[index]
 
 
 class DigestMap(Struct, Generic[_Value], array_like=True):

@@ -54,6 +54,8 @@ class Failure(Struct, frozen=True, tag=True):
     is_machine_fault: bool = False
     # Nothing has failed, but the weights of some of the job's reserved tokens are gone.
     lacks_weights: bool = False
+    # A machine with more memory may succeed.
+    exceeds_memory: bool = False
 
 
 class Output(Struct, frozen=True, tag=True, gc=False):
@@ -155,4 +157,8 @@ def build_weights_failure(version: int) -> Failure:
 def build_failure(error: Exception) -> Failure:
     logger.debug("a job failed", exc_info=error)
     detail = f"{type(error).__name__}: {error}"[:MAX_FAILURE_DETAIL_LENGTH]
-    return Failure(detail, is_machine_fault=isinstance(error, HardwareFaultError))
+    return Failure(
+        detail,
+        is_machine_fault=isinstance(error, HardwareFaultError),
+        exceeds_memory=isinstance(error, MemoryError),
+    )

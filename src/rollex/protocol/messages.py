@@ -138,11 +138,13 @@ class Release(Message):
     """Returns leases. It has no reply.
 
     `is_failure` counts an attempt against each task, and `detail` tells the operator the error.
+    With `exceeds_memory`, the failure is this machine's, and counts for less.
     """
 
     sample_ids: SampleIds
     is_failure: bool
     detail: Annotated[str, Meta(max_length=MAX_RELEASE_DETAIL_LENGTH)] = ""
+    exceeds_memory: bool = False
 
 
 class Goodbye(Message):

@@ -173,7 +173,7 @@ class Scheduler:
     def return_leases(self, *, includes_running: bool) -> None:
         sample_ids = self.list_sample_ids() if includes_running else list(self._slots.queued)
         self._end_leases(sample_ids, LeaseEnd.RETURNED)
-        self._send_release(sample_ids, is_failure=False)
+        self._send_release(sample_ids)
 
     def request_update(self) -> None:
         """Fill the slots and revise the demand, once for all changes of this loop iteration."""
@@ -205,7 +205,7 @@ class Scheduler:
         for assignment, _ in results:
             self._reserver.remove_lease(assignment.lease.sample_id)
         results = self._return_leases_without_weights(results)
-        failed_ids: dict[str, list[int]] = {}
+        failed_ids: dict[Failure, list[int]] = {}
         for assignment, output in results:
             lease = assignment.lease
             # A gateway closes the connection on an oversized frame, so it would be sent for ever.
@@ -213,11 +213,11 @@ class Scheduler:
                 output = Failure(f"the payload has {size} bytes; limit {MAX_PAYLOAD_BYTES}")
             if isinstance(output, Failure):
                 self._observer.on_lease_ended(lease, LeaseEnd.FAILED, output.detail)
-                failed_ids.setdefault(output.detail, []).append(lease.sample_id)
+                failed_ids.setdefault(output, []).append(lease.sample_id)
             else:
                 self._submit_payload(lease, output, duration_s)
-        for detail, sample_ids in failed_ids.items():
-            self._send_release(sample_ids, is_failure=True, detail=detail)
+        for failure, sample_ids in failed_ids.items():
+            self._send_release(sample_ids, failure)
         if sum(map(len, failed_ids.values())) < len(results):
             self._prefetcher.record_duration(duration_s)
             self._failure_count = 0
@@ -240,7 +240,7 @@ class Scheduler:
                 returned_ids.append(assignment.lease.sample_id)
             else:
                 others.append((assignment, output))
-        self._send_release(returned_ids, is_failure=False)
+        self._send_release(returned_ids)
         return others
 
     def _queue_lease(self, lease: Lease) -> None:
@@ -261,7 +261,7 @@ class Scheduler:
         if not is_usable:
             self._max_problem_index = max(self._max_problem_index, lease.problem_index)
             self._observer.on_lease_ended(lease, LeaseEnd.RETURNED, "")
-            self._send_release([lease.sample_id], is_failure=False)
+            self._send_release([lease.sample_id])
             return
         problem = problems[lease.problem_index]
         if lease.has_changed_rewards:
@@ -278,12 +278,18 @@ class Scheduler:
             self._observer.on_lease_ended(assignment.lease, cause, "")
         self.request_update()
 
-    def _send_release(self, sample_ids: list[int], *, is_failure: bool, detail: str = "") -> None:
+    def _send_release(self, sample_ids: list[int], failure: Failure | None = None) -> None:
         # Without a connection, the next `Hello` reopens the leases by omitting them.
         if sample_ids and self._channel is not None:
-            # The home directory's name is usually the volunteer's.
-            detail = detail.replace(os.path.expanduser("~") + os.sep, "~" + os.sep)  # noqa: PTH111
-            self._channel.send(Release(sample_ids, is_failure, detail[:MAX_RELEASE_DETAIL_LENGTH]))
+            release = Release(sample_ids, is_failure=failure is not None)
+            if failure is not None:
+                # The home directory's name is usually the volunteer's.
+                home = os.path.expanduser("~") + os.sep  # noqa: PTH111
+                release.detail = failure.detail.replace(home, "~" + os.sep)[
+                    :MAX_RELEASE_DETAIL_LENGTH
+                ]
+                release.exceeds_memory = failure.exceeds_memory
+            self._channel.send(release)
 
     def _update_demand(self) -> None:
         if self._pending_update is not None:

@@ -65,6 +65,12 @@ async def test_jobs_wait_for_memory_and_give_the_same_samples(engine):
     assert engine.loop.capacity == 2
 
 
+async def test_job_longer_than_the_whole_cache_exceeds_memory(engine):
+    job = Job(0, 0, Problem("a b"), 0, SamplingParameters(200), reservations=WHOLE)
+    [failure] = await engine.loop.generate_payloads([job])
+    assert failure.exceeds_memory
+
+
 async def test_waiting_job_does_not_block_a_change_of_version(engine):
     tasks = start_jobs(engine, [SPLIT] * 3)
     await wait_until_suspended(engine)

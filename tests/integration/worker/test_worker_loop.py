@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from nacl.signing import SigningKey
 
+from rollex.execution.interface import Failure
 from rollex.protocol import commands
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.limits import SESSION_TIMEOUT_S
@@ -149,6 +150,16 @@ async def test_failed_jobs_are_released_as_failures_and_the_worker_backs_off(clu
     assert (IdleReason.FAILING,) in volunteer.events["waiting"]
     volunteer.runner.is_failing = False
     await volunteer.wait_for_running(8)
+
+
+async def test_job_that_exceeds_the_memory_is_released_as_such(cluster):
+    volunteer = cluster.add_volunteer(slot_count=1)
+    await volunteer.wait_for_running()
+    volunteer.runner.is_failing = True
+    volunteer.runner.failure = Failure("too long", exceeds_memory=True)
+    volunteer.permit_batches()
+    await volunteer.wait_until(lambda: cluster.state.totals.lost_lease_counts)
+    assert cluster.state.totals.lost_lease_counts == {"exceeded_memory": 1}
 
 
 async def test_stale_lease_is_stopped_and_replaced(cluster):

@@ -238,3 +238,19 @@ def test_lease_that_no_seal_could_take_is_not_lost_by_its_worker(is_leased_befor
     assert bool(harness.state.workers[holder.worker_id].loss_rate) == is_leased_before_seal
     assert bool(harness.state.get_group(lease.task_id).failure_counts) == is_leased_before_seal
     check_invariants(harness.state)
+
+
+@pytest.mark.parametrize(("exceeds_memory", "expected_count"), [(False, 3), (True, 24)])
+def test_task_outlasts_many_machines_that_are_too_small_for_it(exceeds_memory, expected_count):
+    harness = Harness(verification=VERIFICATION, max_attempts=3)
+    volunteers = [harness.add_volunteer() for _ in range(30)]
+    for volunteer in volunteers:
+        volunteer.submit_samples(1)
+    task_ids = []
+    while not harness.state.totals.closed_task_count:
+        volunteer = volunteers.pop()
+        task_ids.append((lease := volunteer.take_lease()).task_id)
+        volunteer.release(lease, is_failure=True, exceeds_memory=exceeds_memory)
+        harness.skip_reissue_wait()
+    assert task_ids == task_ids[:1] * expected_count
+    check_invariants(harness.state)

@@ -1,6 +1,8 @@
 """Who holds a lease, and the ways in which a sample ends without being consumed."""
 
+from bisect import bisect_right
 from itertools import islice
+from operator import attrgetter
 
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
@@ -13,10 +15,11 @@ from rollex.exchange.cell.state import CellState, Worker, increment_count
 from rollex.exchange.cell.verification.audits import advance_worker
 from rollex.exchange.cell.verification.checks import detach_rescore
 from rollex.exchange.cell.verification.holds import remove_hold
-from rollex.protocol.limits import MAX_LEASES_PER_SESSION
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.samples import Sample, SampleState
 
 _MIN_OVERDUE_MS = 120_000
+_get_lease_time_ms = attrgetter("leased_at_ms")
 
 
 def hold_lease(
@@ -149,16 +152,34 @@ def expire_overdue_leases(state: CellState, limit: int) -> bool:
     """
     window_ms = (state.settings.context_lag_limit + 1) * state.scheduling.step_duration_ms
     cutoff_ms = state.time_ms - max(2 * window_ms, _MIN_OVERDUE_MS)
-    last_id = min(state.scheduling.overdue_cursor + limit, state.last_sample_id)
-    for sample in state.samples.iterate_range(state.scheduling.overdue_cursor + 1, last_id):
-        if sample.state < ACKNOWLEDGED:
-            if sample.leased_at_ms > cutoff_ms:
-                state.scheduling.overdue_cursor = sample.sample_id - 1
-                return False
-            if sample.session_id:
-                lose_lease(state, sample, LeaseLoss.OVERDUE)
-    state.scheduling.overdue_cursor = last_id
-    return last_id < state.last_sample_id
+    scheduling = state.scheduling
+    leases, cursor = list_old_leases(state, scheduling.overdue_cursor, cutoff_ms, limit)
+    for sample in leases:
+        if sample.session_id:
+            lose_lease(state, sample, LeaseLoss.OVERDUE)
+    has_more_work, scheduling.overdue_cursor = cursor == scheduling.overdue_cursor + limit, cursor
+    return has_more_work
+
+
+def list_old_leases(
+    state: CellState, cursor: int, cutoff_ms: float, limit: int
+) -> tuple[list[Sample], int]:
+    """Return the held leases that began by `cutoff_ms`, and the last ID that is that old.
+
+    Only `limit` IDs after `cursor` are tested. IDs rise with the time of their lease.
+    """
+    leases: list[Sample] = []
+    last_id = min(cursor + limit, state.last_sample_id)
+    while cursor < last_id:
+        page_index, start = divmod(cursor, SAMPLES_PER_ARCHIVE_PAGE)
+        end = stop = min(start + last_id - cursor, SAMPLES_PER_ARCHIVE_PAGE)
+        if page := state.samples.pages.get(page_index):
+            stop = bisect_right(page, cutoff_ms, start, end, key=_get_lease_time_ms)
+            leases += [sample for sample in page[start:stop] if sample.session_id]
+        cursor += stop - start
+        if stop < end:
+            break
+    return leases, cursor
 
 
 def _expire_acknowledged_sample(state: CellState, sample: Sample) -> None:

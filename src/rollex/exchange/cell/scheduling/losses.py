@@ -36,7 +36,7 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     """Record the loss, and return how many of the task's attempts it uses up."""
     worker = state.workers[sample.worker_id]
     share = get_share(state, worker)
-    is_exempt = loss is LeaseLoss.FAILED and _record_failure(state, worker, sample)
+    is_exempt = loss.is_reported_failure and _record_failure(state, worker, sample)
     share.loss_count += not is_exempt
     is_too_long = loss is LeaseLoss.AGED_OUT and are_samples_long(state)
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
@@ -46,9 +46,10 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
         return state.settings.max_attempts
     # Otherwise withholders and new keys could delete tasks by using up their attempts.
     is_credible = worker.acknowledged_count > 0 and is_reliable(worker)
+    is_credible &= loss is not LeaseLoss.EXCEEDED_MEMORY
     if loss.is_timeout and _is_explained_by_outage(state, share):
         is_credible = False
-    elif is_exempt or (loss is LeaseLoss.FAILED and _can_blame_problem(share, sample)):
+    elif is_exempt or (loss.is_reported_failure and _can_blame_problem(share, sample)):
         group = state.get_group(sample.task_id)
         group.reported_failures += ((sample.task_id, worker.worker_id),)
         if is_credible and worker.account not in group.failed_accounts:

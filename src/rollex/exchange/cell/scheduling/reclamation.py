@@ -7,7 +7,7 @@ not told to stop, and still wins if it reveals first.
 from itertools import islice
 
 from rollex.exchange.cell.retention.disk_space import count_free_bytes
-from rollex.exchange.cell.scheduling.leases import lose_lease
+from rollex.exchange.cell.scheduling.leases import list_old_leases, lose_lease
 from rollex.exchange.cell.scheduling.shares import is_borrowing, restrict_borrower
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.throttling import is_reliable
@@ -29,15 +29,9 @@ def mark_late_leases(state: CellState, limit: int) -> bool:
     late_ms = _LATE_FACTOR * state.scheduling.mean_lease_ms or state.scheduling.step_duration_ms
     cutoff_ms = state.time_ms - max(late_ms, _MIN_LATE_MS)
     cursor = max(state.scheduling.late_cursor, state.scheduling.overdue_cursor)
-    last_id = min(cursor + limit, state.last_sample_id)
-    for sample in state.samples.iterate_range(cursor + 1, last_id):
-        if sample.leased_at_ms > cutoff_ms:
-            state.scheduling.late_cursor = sample.sample_id - 1
-            return False
-        if sample.session_id:
-            state.scheduling.late_lease_ids[sample.sample_id] = None
-    state.scheduling.late_cursor = last_id
-    return last_id < state.last_sample_id
+    leases, state.scheduling.late_cursor = list_old_leases(state, cursor, cutoff_ms, limit)
+    state.scheduling.late_lease_ids |= {sample.sample_id: None for sample in leases}
+    return state.scheduling.late_cursor == cursor + limit
 
 
 def reclaim_leases(

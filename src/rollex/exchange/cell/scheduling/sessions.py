@@ -73,7 +73,9 @@ def set_slot_count(state: CellState, session: Session, slot_count: int) -> None:
 def release_leases(state: CellState, operation: ReleaseLeases) -> None:
     session = get_session(state, operation.worker_id, operation.session_id)
     release = operation.release
-    loss = LeaseLoss.FAILED if release.is_failure else LeaseLoss.RELEASED
+    loss = LeaseLoss.RELEASED
+    if release.is_failure:
+        loss = LeaseLoss.EXCEEDED_MEMORY if release.exceeds_memory else LeaseLoss.FAILED
     for sample_id in release.sample_ids:
         if sample_id in session.leases:
             abandon_sample(state, state.samples[sample_id], loss)

@@ -36,6 +36,7 @@ class Share(Struct, array_like=True, gc=False):
 class LeaseLoss(StrEnum):
     RELEASED = "released"
     FAILED = "failed"
+    EXCEEDED_MEMORY = "exceeded_memory"
     TIMED_OUT = "timed_out"
     AGED_OUT = "aged_out"
     OVERDUE = "overdue"
@@ -48,9 +49,13 @@ class LeaseLoss(StrEnum):
         return self in (LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT, LeaseLoss.OVERDUE)
 
     @property
+    def is_reported_failure(self) -> bool:
+        return self in (LeaseLoss.FAILED, LeaseLoss.EXCEEDED_MEMORY)
+
+    @property
     def is_task_failure(self) -> bool:
         """Whether the task may have caused the loss, which then counts toward `max_attempts`."""
-        return self in (LeaseLoss.FAILED, LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT)
+        return self.is_reported_failure or self in (LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT)
 
 
 class Session(Struct, array_like=True, gc=False):
