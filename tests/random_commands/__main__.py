@@ -21,10 +21,11 @@ def main() -> int:
     # Other modules copy this constant when they are imported.
     limits.SAMPLES_PER_ARCHIVE_PAGE = 16
     from rollex.exchange.cell.batches import seals
+    from rollex.exchange.cell.retention import volumes
     from tests.random_commands.history import History
     from tests.random_commands.replicas import accepted_counts
 
-    seals.SAMPLES_PER_COMMIT = 2
+    seals.SAMPLES_PER_COMMIT = volumes.MAX_VOLUME_PAGES = 2
     failure_count = 0
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds):
         try:

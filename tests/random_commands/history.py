@@ -20,6 +20,7 @@ from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet, SamplingP
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RetentionSettings, RunSettings, VerificationSettings
 from rollex.protocol.task_changes import DefaultKey, NamedKey, TaskChange
+from rollex.protocol.volumes import decode_page_address
 from tests.random_commands.replicas import ReplicaPair, accepted_counts
 from tests.support.demands import create_update, extract_grant
 from tests.support.exchange import hash_text
@@ -632,6 +633,13 @@ class History:
         if (work := log.run_query(q.GetCompaction())) and self.draw_bool(0.5):
             command = c.BundlePayloads(work.page_index, self.time_ms - 5000, [upload])
             reduction = c.ReducePage(work.page_index, upload)
+            if volume := decode_page_address(work.address):
+                pages = volume.first_page_index, volume.page_count
+            else:
+                pages = work.page_index, len(work.merged_digests)
+            if pages[1]:
+                fields = work.reduced_page_count, work.is_reduction, upload, bytes(32)
+                command = reduction = c.StoreVolume(*pages, *fields)
             self.submit_command(cell_index, reduction if work.is_reduction else command)
         elif page_indexes := log.run_query(q.ListFinishedPages()):
             self.submit_command(cell_index, c.ArchivePage(self.rng.choice(page_indexes), upload))

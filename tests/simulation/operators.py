@@ -55,7 +55,14 @@ def _compact_page(cluster: Cluster, ledger: LedgerClient, page_index: int) -> Pr
     bundle = yield from ledger.put_blobs([compute_digest(b"bundle %d" % page_index)], is_bulk=True)
     yield from ledger.call(commands.BundlePayloads(page_index, 0, [bundle]))
     page = yield from ledger.put_blobs([compute_digest(b"reduced %d" % page_index)], is_bulk=True)
-    yield from ledger.call(commands.ReducePage(page_index, page))
+    is_reduced = cluster.world.draw_chance(0.5)
+    if is_reduced:
+        yield from ledger.call(commands.ReducePage(page_index, page))
+    for is_reduction in (False,) if is_reduced else (False, True):
+        digest = compute_digest(b"volume %d %d" % (page_index, is_reduction))
+        volume = yield from ledger.put_blobs([digest], is_bulk=True)
+        fields = page_index + is_reduced, is_reduction, volume, digest
+        yield from ledger.call(commands.StoreVolume(page_index, 1, *fields))
 
 
 def run_uploader(cluster: Cluster) -> Process:

@@ -221,9 +221,9 @@ async def copy_to_backup(
     """
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
-    needed_digests = set[bytes]().union(*map(list_needed_blobs, states))
+    needed_sizes = {key: size for s in states for key, size in list_needed_blobs(s).items()}
     snapshots = (Exchange(state).encode_snapshot() for state in states)
-    with open_backup_writer(path, *snapshots, needed_digests=needed_digests) as writer:
+    with open_backup_writer(path, *snapshots, needed_sizes=needed_sizes) as writer:
         for digest, data in (payloads or {}).items():
             await asyncio.to_thread(writer.add_blob, digest, data, is_public=False)
             listed_digests.add(digest)

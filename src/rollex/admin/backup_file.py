@@ -13,7 +13,7 @@ import os
 import re
 import shutil
 import tarfile
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import Protocol
@@ -28,6 +28,8 @@ from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
 
 BACKUP_FORMAT = 1
+# About the most that one update reads of the unchanged files of a backup directory.
+MAX_VERIFIED_BYTES = 16 * 2**30
 _HEADER_NAME = "backup.json"
 _STATE_NAME = "state"
 # The group is a sequence number, which the archive of 0.5.0 lacks.
@@ -79,13 +81,30 @@ class ArchiveWriter:
 
 
 class _DirectoryWriter:
-    def __init__(self, directory: Path) -> None:
+    """Reads back the files that have changed since the previous backup, and in turn the others."""
+
+    def __init__(self, directory: Path, needed_sizes: Mapping[bytes, int]) -> None:
         self._directory = directory
+        self._needed_sizes = needed_sizes
         self.blob_names: set[str] = set()
+        archives = _list_archives(directory)
+        self._sequence_number = archives[0][0] if archives else 0
+        self._previous_backup_at_ns = archives[0][1].stat().st_mtime_ns if archives else 0
+        # A power of two, so that the turns stay the same while the backup grows.
+        self._turn_count = 1 << (sum(needed_sizes.values()) // MAX_VERIFIED_BYTES).bit_length()
 
     def reuse_blob(self, digest: bytes, *, is_public: bool) -> bool:
         name = _format_member_name(digest, is_public)
-        if not (self._directory / name).exists() or _read_blob_file(self._directory, name) is None:
+        try:
+            status = (self._directory / name).stat()
+        except FileNotFoundError:
+            return False
+        needs_reading = (
+            status.st_size != self._needed_sizes.get(digest)
+            or status.st_mtime_ns >= self._previous_backup_at_ns
+            or (int.from_bytes(digest[:4]) - self._sequence_number) % self._turn_count == 0
+        )
+        if needs_reading and _read_blob_file(self._directory, name) is None:
             return False
         self.blob_names.add(name)
         return True
@@ -103,11 +122,11 @@ def lock_backup(path: Path) -> contextlib.AbstractContextManager[None]:
 
 @contextlib.contextmanager
 def open_backup_writer(
-    path: Path, *states: bytes, needed_digests: Container[bytes] = ()
+    path: Path, *states: bytes, needed_sizes: Mapping[bytes, int] | None = None
 ) -> Iterator[BackupWriter]:
     """The previous backup in the file or directory `path` stays whole until the block succeeds.
 
-    Of the blobs that an interrupted update has left, only `needed_digests` can be reused.
+    Of the blobs that an interrupted update has left, only those of `needed_sizes` can be reused.
     """
     if not path.is_dir():
         with _create_archive(path) as archive:
@@ -119,8 +138,8 @@ def open_backup_writer(
     try:
         for visibility in _BLOB_FLAGS:
             Disk().create_directory(path / visibility)
-        _delete_unlisted_files(path, needed_digests)
-        writer = _DirectoryWriter(path)
+        _delete_unlisted_files(path, needed_sizes or ())
+        writer = _DirectoryWriter(path, needed_sizes or {})
         yield writer
         _replace_archives(path, states, writer.blob_names)
     except (OSError, RollexError) as error:

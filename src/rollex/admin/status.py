@@ -280,8 +280,9 @@ async def trust_disks(ledger: LedgerClient) -> CellStatus:
 def _describe_missing_copies(node: NodeStatus | None) -> str | None:
     if node is None or node.is_store_silent:
         return "does not answer" if node is None else "has no running blob store"
-    count = node.overdue_blob_count
-    return f"lacks a verified copy of {count} blobs" if count else None
+    if count := node.overdue_blob_count:
+        return f"lacks a verified copy of {count} blobs"
+    return None if node.has_current_data else "is not in service"
 
 
 def _lacks_majority(nodes: list[NodeStatus | None]) -> bool:

@@ -7,7 +7,7 @@ from rollex.exchange import abandonment, disk_limit, enrollment, hosting, moves,
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell import bans, reports, submissions, updates
 from rollex.exchange.cell.batches import claims, seals
-from rollex.exchange.cell.retention import archive, compaction
+from rollex.exchange.cell.retention import archive, compaction, volumes
 from rollex.exchange.cell.scheduling import demands, sessions
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.cell.verification import assignments, votes
@@ -116,6 +116,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.ArchivePage: archive.archive_page,
     commands.BundlePayloads: compaction.bundle_payloads,
     commands.ReducePage: compaction.reduce_page,
+    commands.StoreVolume: volumes.store_volume,
     commands.TakeChecks: assignments.take_checks,
     commands.ReportVerdicts: votes.report_verdicts,
     commands.RetireVoter: votes.retire_voter,

@@ -1,16 +1,20 @@
 """The replica's end of the feed through which the node's store follows the blob table. No I/O.
 
 The store polls. Each update holds the changes since the previous one, or the whole table if those
-are unknown. The feed also carries the check that gates a recovering node's rejoin.
+are unknown, in as many parts as its size needs. The feed also carries the check that gates a
+recovering node's rejoin.
 """
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollex.exchange.blobs import BlobState, BlobTable
 from rollex.protocol.blobs import DIGEST_BYTES
 
 # The RPC method on the replica's port: an encoded FeedRequest in, an encoded FeedUpdate out.
 FEED_METHOD = 64
+# In one part of the whole table, of the pinned blobs and of the kept ones.
+MAX_DIGESTS_PER_PART = 2**17
 
 
 class FeedRequest(Struct, frozen=True, array_like=True):
@@ -28,6 +32,9 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     disk_fault: str | None = None
     # Set while the store refuses puts for lack of space.
     is_disk_full: bool = False
+    # While the store is receiving the whole table: its position, and the parts received.
+    table_position: int | None = None
+    part_count: int = 0
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):
@@ -49,6 +56,9 @@ class FeedUpdate(Struct, frozen=True, array_like=True):
     run_id: bytes = b""
     # For some of `deleted`, the time before which the ledger refuses their bulk receipts.
     revocation_times_ms: dict[bytes, int] = {}
+    # If `is_complete`, the update is the concatenation of its parts.
+    part_index: int = 0
+    is_last_part: bool = True
 
 
 def split_digests(data: bytes) -> list[bytes]:
@@ -63,6 +73,8 @@ class BlobFeed:
         self._position = first_position
         # The latest update, unless it was complete. It is sent again if the store missed it.
         self._last_changes: FeedUpdate | None = None
+        # The latest update, if it was complete, until the store has applied it.
+        self._whole_table: FeedUpdate | None = None
         self._check_id: int | None = None
         self._is_repaired = False
 
@@ -96,6 +108,8 @@ class BlobFeed:
             self._is_repaired = True
         if self._last_changes is not None and request.position == self._position - 1:
             return self._last_changes
+        if self._whole_table is not None and request.table_position == self._position:
+            return _slice_part(self._whole_table, request.part_count)
         changes = table.take_changes()
         is_complete = changes is None or request.position != self._position
         groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
@@ -127,4 +141,41 @@ class BlobFeed:
             },
         )
         self._last_changes = None if is_complete else update
-        return update
+        self._whole_table = update if is_complete else None
+        return _slice_part(update, 0) if is_complete else update
+
+
+def _slice_part(update: FeedUpdate, part_index: int) -> FeedUpdate:
+    part_bytes = MAX_DIGESTS_PER_PART * DIGEST_BYTES
+    start, end = part_index * part_bytes, (part_index + 1) * part_bytes
+    return replace(
+        update,
+        pinned=update.pinned[start:end],
+        kept=update.kept[start:end],
+        part_index=part_index,
+        is_last_part=end >= max(len(update.pinned), len(update.kept)),
+    )
+
+
+class TableAssembler:
+    """The store's end: joins the parts of the whole table."""
+
+    def __init__(self) -> None:
+        self._parts: list[FeedUpdate] = []
+
+    def request_next_part(self, request: FeedRequest) -> FeedRequest:
+        if not self._parts:
+            return request
+        return replace(request, table_position=self._parts[0].position, part_count=len(self._parts))
+
+    def add_part(self, part: FeedUpdate) -> FeedUpdate | None:
+        """Take the answer to the latest request, and return the update once it is whole."""
+        parts = [*self._parts[: part.part_index], part]
+        self._parts = [] if part.is_last_part else parts
+        if not part.is_last_part:
+            return None
+        pinned, kept = (
+            b"".join(each.pinned for each in parts),
+            b"".join(each.kept for each in parts),
+        )
+        return replace(part, pinned=pinned, kept=kept)

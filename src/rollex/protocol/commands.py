@@ -129,6 +129,22 @@ class ReducePage(Command[None]):
     upload: Upload
 
 
+class StoreVolume(Command[None]):
+    """Replaces archived pages, or with `is_reduction` their volume, by the one blob of `upload`.
+
+    `reduced_page_count` is that of the `Compaction`.
+    """
+
+    role = Role.LEDGER
+
+    first_page_index: int
+    page_count: Annotated[int, Meta(ge=1)]
+    reduced_page_count: int
+    is_reduction: bool
+    upload: Upload
+    table_digest: bytes
+
+
 class FollowRoot(Command[CellReport]):
     """In a cell: resolves its prepared batches, and then moves it to the root's version."""
 

@@ -228,7 +228,7 @@ class GetHistory(Query[list[HistoryPoint]]):
 
 
 class ReadSamples(Query[list[Sample | bytes | None]]):
-    """For each ID: the sample, the digest of the archive page that holds it, or None.
+    """For each ID: the sample, the address of the archive page that holds it, or None.
 
     A long poll waits until those of them that have aged out are expired.
     """
@@ -313,11 +313,17 @@ class ListReleasedCheckpoints(Query[list[str]]):
 
 
 class Compaction(Struct):
-    """An archived page that is due for `ReducePage`, or else for `BundlePayloads`."""
+    """The next rewrite of archived pages, which begins with the page at `address`.
+
+    It merges the pages of `merged_digests`, if there are any. Otherwise it reduces that page or its
+    whole volume, or else bundles that page's payloads.
+    """
 
     page_index: int
-    digest: bytes
+    address: bytes
     is_reduction: bool
+    reduced_page_count: int = 0
+    merged_digests: list[bytes] = []
 
 
 class GetCompaction(Query[Compaction | None]):

@@ -9,6 +9,7 @@ import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,6 +29,9 @@ MAX_PACK_SHARE = 1 / 32
 # Under `disk_limit_mb`, the open packs must fit in what the blobs and the log leave of it.
 MAX_PACK_SHARE_OF_LIMIT = 1 / 128
 MIN_LIMITED_PACK_BYTES = 2**20
+# After a reboot, a scan mostly waits for small reads (journal/archive-volumes.md).
+SCAN_THREAD_COUNT = 16
+MAX_PACKS_PER_INTERVAL = 1000
 
 _logger = logging.getLogger(__name__)
 
@@ -60,8 +64,7 @@ class PackDirectory:
         try:
             self._unlimited_pack_bytes = int(MAX_PACK_SHARE * disk.get_space(path)[0])
             self.max_pack_bytes = self._unlimited_pack_bytes
-            for _, pack_path in pack_paths:
-                self._load_pack(Pack(disk, pack_path))
+            self._load_packs([pack_path for _, pack_path in pack_paths])
             disk.sync_directory(path)
         except OSError:
             self.close()
@@ -71,6 +74,10 @@ class PackDirectory:
         share_bytes = (limit_mb or math.inf) * 1e6 * MAX_PACK_SHARE_OF_LIMIT
         limited_bytes = max(MIN_LIMITED_PACK_BYTES, share_bytes)
         self.max_pack_bytes = int(min(self._unlimited_pack_bytes, limited_bytes))
+
+    def scale_interval(self, interval_s: float) -> float:
+        """Lengthen the interval of a task that visits every pack, to bound its CPU time."""
+        return interval_s * max(1, len(self.packs) / MAX_PACKS_PER_INTERVAL)
 
     def list_open_packs(self) -> list[Pack]:
         return [*self.packs, *[pack for _, pack in list(self._spares)]]
@@ -115,7 +122,9 @@ class PackDirectory:
             return []
         pack.user_count += 1
         try:
-            scan = await asyncio.to_thread(self._scan_new_copies, pack, is_needed)
+            scan = await asyncio.to_thread(
+                lambda: self._select_new_copies(pack.scan_records(), is_needed)
+            )
         finally:
             pack.user_count -= 1
         copies = {digest: location for digest, location in scan.copies if is_needed(digest)}
@@ -199,20 +208,25 @@ class PackDirectory:
         for pack in self.list_open_packs():
             self._disk.close_file(pack.descriptor)
 
-    def _load_pack(self, pack: Pack) -> None:
-        self.packs[pack] = None
+    def _load_packs(self, paths: list[Path]) -> None:
+        for path in paths:
+            self.packs[Pack(self._disk, path)] = None
+        with ThreadPoolExecutor(SCAN_THREAD_COUNT) as pool:
+            for pack, found in zip(self.packs, pool.map(self._scan_pack, self.packs), strict=True):
+                scan = self._select_new_copies(found, lambda _: True)
+                for digest, location in scan.copies:
+                    self.add_blob(digest, location)
+                if scan.error is not None:
+                    self.scan_errors[pack] = scan.error
+                    pack.user_count += 1
+
+    def _scan_pack(self, pack: Pack) -> Scan:
         # A killed process leaves unsynced records in the page cache, where the scan sees them.
         self._disk.sync_file(pack.descriptor)
-        scan = self._scan_new_copies(pack, lambda _: True)
-        for digest, location in scan.copies:
-            self.add_blob(digest, location)
-        if scan.error is not None:
-            self.scan_errors[pack] = scan.error
-            pack.user_count += 1
+        return pack.scan_records()
 
-    def _scan_new_copies(self, pack: Pack, is_needed: Callable[[bytes], bool]) -> Scan:
-        """Return the copies in `pack` that should be indexed. Blocks, and changes nothing."""
-        scan = pack.scan_records()
+    def _select_new_copies(self, scan: Scan, is_needed: Callable[[bytes], bool]) -> Scan:
+        """Return the copies in `scan` that should be indexed. Blocks, and changes nothing."""
         selected = Scan(error=scan.error)
         selected_digests = set()
         for digest, location in scan.copies:

@@ -71,7 +71,8 @@ class PackReader:
     async def read_ranges(self, ranges: list[BlobRange], *, tests_checksums: bool) -> memoryview:
         """Return the reply that `blob_ranges` describes. A range outside its blob is absent.
 
-        The whole blob is read and tested only with `tests_checksums`, or if a range is not cached.
+        The whole blob is read and tested only with `tests_checksums`, or if it is small and a range
+        is not cached.
         """
         reply = memoryview(bytearray(len(ranges) + sum([size for _, _, size in ranges])))
         end, whole_digest, whole = len(ranges), b"", ReadResult(0)
@@ -81,8 +82,14 @@ class PackReader:
                 location is not None
                 and not tests_checksums
                 and offset + size <= location.size
-                and self._cache.read_into(
-                    location.pack.descriptor, target, location.offset + offset
+                and (
+                    self._cache.read_into(
+                        location.pack.descriptor, target, location.offset + offset
+                    )
+                    or (
+                        location.size > MAX_READ_BYTES
+                        and await _read_range(location, offset, target)
+                    )
                 )
             ):
                 if digest != whole_digest:
@@ -122,6 +129,20 @@ class PackReader:
 
     def _may_be_unlisted(self, digest: bytes) -> bool:
         return bool(self._directory.scan_errors) and self._is_needed(digest)
+
+
+async def _read_range(location: Location, offset: int, target: memoryview) -> bool:
+    """Fill `target` from `offset` in the blob, unverified. Return False if the read fails."""
+    pack = location.pack
+    pack.user_count += 1
+    try:
+        data = await asyncio.to_thread(pack.read_range, len(target), location.offset + offset)
+    except OSError:
+        return False
+    finally:
+        pack.user_count -= 1
+    target[: len(data)] = data
+    return len(data) == len(target)
 
 
 def _attempt_read(digest: bytes, location: Location) -> Blob | OSError | None:

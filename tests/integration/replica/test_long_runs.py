@@ -5,18 +5,21 @@ import contextlib
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.admin.bans import trace_worker
 from rollex.admin.history import find_pages, read_page
 from rollex.cluster.clients import Clients
 from rollex.exchange.blobs import BlobState
+from rollex.exchange.cell.retention import volumes
 from rollex.exchange.machine import Exchange
-from rollex.ledger.client.samples import read_retained_payloads, read_samples
+from rollex.ledger.client.samples import fetch_page, read_retained_payloads, read_samples
 from rollex.ledger.replica import archiver
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import AddBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.operations import RevealSample
+from rollex.protocol.pages import reduce_record
 from rollex.protocol.queries import GetCompaction, GetStatus
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import RECEIPTS, Harness
@@ -117,6 +120,31 @@ async def test_records_that_would_exceed_the_disk_limit_are_reduced(payload_limi
         assert [(s.step, s.worker_id, s.reward) for s in await run.read_records()] == [
             (step, 0, 1.0) for step in range(step_count) for _ in range(STEP_SAMPLE_COUNT)
         ]
+
+
+@pytest.mark.parametrize("disk_limit_mb", [None, 1.0])
+async def test_old_pages_are_merged_and_their_records_stay_readable(disk_limit_mb, monkeypatch):
+    monkeypatch.setattr(volumes, "MAX_VOLUME_PAGES", 3)
+    monkeypatch.setattr(volumes, "MAX_VOLUME_SHARE_OF_BLOBS", 1)
+    async with open_run(payload_limit_mb=0) as run:
+        for _ in range(15):
+            await run.train_step()
+        state = run.harness.state
+        assert [volume.page_count for volume in state.retention.volumes] == [3, 3]
+        assert len(state.blobs.permanent) == len(run.clients.blobs.blobs) == 3
+        records, old_address = await run.read_records(), volumes.find_page_address(state, 1)
+        assert [s.payload_digest for s in records] == [*map(compute_digest, run.payloads.values())]
+
+        retention = replace(state.settings.retention, disk_limit_mb=disk_limit_mb)
+        run.harness.exchange.state.root.settings = replace(state.settings, retention=retention)
+        await run.train_step()
+        ledger, blobs = run.clients.ledger, run.clients.blobs
+        expected = records[SAMPLES_PER_ARCHIVE_PAGE : 2 * SAMPLES_PER_ARCHIVE_PAGE]
+        if disk_limit_mb:
+            expected = list(map(reduce_record, expected))
+        assert await fetch_page(ledger, blobs, 1, old_address) == expected
+        assert state.blobs.permanent_bytes == sum(map(len, blobs.blobs.values()))
+        assert Exchange.decode_snapshot(run.harness.exchange.encode_snapshot()).state.cell == state
 
 
 async def test_the_records_of_a_step_or_a_worker_are_found_without_reading_all_pages():

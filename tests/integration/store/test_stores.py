@@ -11,11 +11,14 @@ import pytest
 from rollex.ledger.blobstore import maintenance as store_maintenance
 from rollex.ledger.client import store_connection
 from rollex.ledger.client.blobs import MAX_UNANSWERED_PUBLIC_READS
+from rollex.ledger.client.samples import fetch_page
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.volumes import Volume, encode_page_address, encode_volume
 from rollex.storage import pack_directory, pack_writer
 from rollex.storage.blob_batch import create_blob, encode_batch
+from rollex.storage.page_cache import PageCacheReader
 from rollex.transport.server import Request
 from tests.support.stores import (
     NODE_INDEXES,
@@ -278,6 +281,52 @@ async def test_damaged_store_is_repaired_before_the_check_completes(
     await cluster.stop_store(1)
 
     await cluster.wait_for_copies(0, digests, len(digests))
+
+
+async def test_start_leaves_only_old_kept_blobs_to_later_reads(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(store_maintenance, "RECENT_PACK_BYTES", -1)
+    monkeypatch.setattr(store_maintenance, "SCRUB_PAUSE_S", 1e6)
+    kept, pinned = blobs = create_blobs(2)
+    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs, is_bulk=True))
+    await cluster.wait_for_copies(0, digests, 2)
+    for table in cluster.tables:
+        table.keep_forever(digests[0], len(kept))
+    cluster.unpin_blobs(digests[:1])
+    await cluster.stop_store(0)
+    directory = cluster.directories[0]
+    for blob in blobs:
+        flip_bit(directory, blob)
+
+    cluster.feeds[0].start_repair_check()
+    await cluster.start_store(0)
+    await wait_until(lambda: cluster.feeds[0].is_repaired)
+
+    contents = b"".join(path.read_bytes() for path in directory.iterdir())
+    assert pinned in contents
+    assert kept not in contents
+    await cluster.wait_for_copies(0, digests, 2)
+
+
+async def test_page_is_read_without_its_volume_and_from_an_intact_copy(
+    cluster: StoreCluster,
+) -> None:
+    pages = create_blobs(8, 100_000)
+    data, table_digest = encode_volume(pages)
+    [digest] = await store_everywhere(cluster, [data])
+    address = encode_page_address(Volume(10, len(pages), digest, table_digest))
+    ledger = mock.Mock(query=mock.AsyncMock(return_value=[address]))
+    with (
+        mock.patch.object(PageCacheReader, "read_into", return_value=False),
+        mock.patch.object(os, "pread", wraps=os.pread) as pread,
+    ):
+        assert await fetch_page(ledger, cluster.client, 13, address, bytes) == pages[3]
+    assert max(call.args[1] for call in pread.call_args_list) == len(pages[3])
+
+    await cluster.stop_store(2)
+    flip_bit(cluster.directories[0], pages[7])
+    assert await fetch_page(ledger, cluster.client, 17, address, bytes) == pages[7]
 
 
 async def test_scrub_repairs_a_blob_that_nobody_reads(

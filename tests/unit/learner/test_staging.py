@@ -131,7 +131,7 @@ async def test_bundles_of_one_page_may_outlast_their_receipts(monkeypatch):
         else:
             await ledger.submit(command, **options)
 
-    compaction = Mock(is_reduction=False)
+    compaction = Mock(is_reduction=False, merged_digests=[])
     await compactor.compact_page(Mock(submit=submit_command), SlowStores(ledger), compaction)
     assert len(bundles) == 3
     assert not ledger.exchange.state.cell.stagings

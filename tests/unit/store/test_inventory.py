@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from rollex.exchange.blobs import BlobTable
+from rollex.ledger import blob_feed
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.blobstore.inventory import (
     ABSENT_RETRY_DELAY_S,
@@ -310,3 +311,31 @@ def test_corrupt_blob_becomes_overdue_unless_no_peer_has_it() -> None:
 
     node.inventory.finish_repairs([A], {A}, now_s=OVERDUE_DELAY_S + 6)
     assert (node.inventory.overdue_count, node.inventory.missing_count) == (0, 1)
+
+
+@pytest.mark.parametrize("fault", [None, "lost reply", "new replica"])
+def test_table_arrives_in_parts_and_deletes_nothing_before_the_last(fault, monkeypatch) -> None:
+    monkeypatch.setattr(blob_feed, "MAX_DIGESTS_PER_PART", 2)
+    digests = [bytes([index]) * 32 for index in range(9)]
+    node = Node(digests)
+    for digest in digests[:3]:
+        node.table.pin(digest, 1)
+    for digest in digests[3:8]:
+        node.table.keep_forever(digest, 1)
+    while not node.inventory.needs_registration:
+        node.poll_feed(1)
+    node.table.register_store(0, node.inventory.incarnation)
+    node.feed = BlobFeed(0, 100)
+
+    assert node.poll_feed(2) == []
+    node.table.pin(A, 1)
+    if fault == "lost reply":
+        part = node.feed.create_update(node.inventory.create_feed_request(), node.table, 3)
+        assert len(part.pinned + part.kept) == 3 * 32
+    elif fault == "new replica":
+        node.feed = BlobFeed(0, 200)
+        assert node.poll_feed(3) == []
+    assert node.poll_feed(4) == []
+    assert node.poll_feed(5) == [digests[8]]
+    node.poll_feed(6)
+    assert node.inventory.missing_count == 9

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from rollex.exchange.blobs import is_receipt_revoked
 from rollex.exchange.tables import DigestMap
-from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
+from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, TableAssembler, split_digests
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH, DigestSchedule
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
 from rollex.protocol.envelopes import check_same_run
@@ -50,6 +50,7 @@ class _BlobRecord(Struct, gc=False):
     # While it is missing: the local time from which it is overdue, and whether it counts as such.
     overdue_at_s: float = 0.0
     is_overdue: bool = False
+    has_failed_read: bool = False
 
 
 class Inventory:
@@ -69,6 +70,7 @@ class Inventory:
         # That of the first state that has both a run and `incarnation`.
         self._run_id = b""
         self._position: int | None = None
+        self._assembler = TableAssembler()
         self._time_ms = 0
         self._may_delete = False
         self._update_number = 0
@@ -126,9 +128,14 @@ class Inventory:
         is_exempt = self.is_registered and record.check_number == self._check_number
         return not (record.is_verified or is_exempt)
 
+    def is_unread_kept_blob(self, digest: bytes) -> bool:
+        """Whether the blob is live but not pinned, and no read of it has failed."""
+        record = self._records.get_shard(digest).get(digest)
+        return bool(record and record.is_live and not (record.is_pinned or record.has_failed_read))
+
     def create_feed_request(self, disk_bytes: int = 0) -> FeedRequest:
         completed_check_id = None if self._pinned_unrepaired_count else self._check_id
-        return FeedRequest(
+        request = FeedRequest(
             self._position,
             completed_check_id,
             self._unrepaired_count,
@@ -136,13 +143,16 @@ class Inventory:
             disk_bytes,
             self.overdue_count,
         )
+        return self._assembler.request_next_part(request)
 
-    def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:
+    def apply_update_in_steps(self, part: FeedUpdate, now_s: float) -> Iterator[None]:
         """Apply the answer to the latest `create_feed_request`, a step for each iteration.
 
         Any other method may be called between two steps. Until the last step the store deletes
         nothing, and its receipts are those that it would give had the update not yet arrived.
         """
+        if (update := self._assembler.add_part(part)) is None:
+            return
         if self._run_id and update.run_id:
             check_same_run(self._run_id, update.run_id)
         self._may_delete = False
@@ -180,6 +190,8 @@ class Inventory:
     def record_corruption(self, digest: bytes, now_s: float) -> None:
         """Note that the local copy failed its checksum or could not be read."""
         record = self._records.get_shard(digest).get(digest)
+        if record is not None:
+            record.has_failed_read = True
         if record is not None and record.is_verified:
             record.is_verified = False
             record.check_number = self._check_number

@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import random
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from itertools import accumulate
 from typing import TypeVar
 
 from prometheus_client import Counter
@@ -12,7 +14,7 @@ from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
-from rollex.storage.blob_batch import Blob
+from rollex.storage.blob_batch import BULK_FLAG, Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader, ReadResult
@@ -22,6 +24,8 @@ from rollex.transport.backoff import Backoff
 COMPACTION_CHECK_INTERVAL_S = 0.25
 SCRUB_BYTES_PER_S = 8 * 2**20
 SCRUB_PAUSE_S = 60.0
+# At a start, archived records are read back only from the most recently written packs.
+RECENT_PACK_BYTES = 4 * 2**30
 # Payloads that arrive together mostly die together, so every wait frees packs without copying
 # (journal/blob-store-latency.md). Compaction runs while garbage exceeds both MIN_GARBAGE_BYTES and
 # a ratio to the live bytes. Under a disk limit the ratio follows the space that is left.
@@ -55,6 +59,7 @@ class Maintenance:
         self._directory = directory
         self._reader = reader
         self._writer = writer
+        self._old_packs = _find_old_packs(directory.packs)
 
     async def complete_scans(self) -> None:
         """Repeat the scans that failed at the start, until they succeed or repair has ended."""
@@ -71,7 +76,10 @@ class Maintenance:
         """Read every blob in turn. The reader reports corrupt ones, which are then repaired."""
         while True:
             await asyncio.sleep(SCRUB_PAUSE_S)
-            for pack in list(self._directory.packs):
+            packs = list(self._directory.packs)
+            # A pass can take longer than the time between two restarts.
+            random.shuffle(packs)
+            for pack in packs:
                 async for result in self.read_blobs(self._directory.list_digests(pack)):
                     byte_count = sum(len(blob.data) for blob in result.blobs)
                     await asyncio.sleep(byte_count / SCRUB_BYTES_PER_S)
@@ -84,7 +92,7 @@ class Maintenance:
             packs, max_pack_bytes = list(self._directory.packs), self._directory.max_pack_bytes
             pack = select_pack_to_compact(packs, budget_bytes, max_pack_bytes)
             if pack is None or not await self._compact_pack(pack):
-                await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
+                await asyncio.sleep(self._directory.scale_interval(COMPACTION_CHECK_INTERVAL_S))
 
     def _count_excess_bytes(self, space: Space) -> int:
         """Return how many bytes of spare packs to delete, for the log or for `disk_limit_mb`."""
@@ -118,6 +126,23 @@ class Maintenance:
             digests = digests[result.answered_count :]
             yield result
 
+    def accept_old_copies(self, digests: list[bytes]) -> list[bytes]:
+        """Leave old bulk blobs that are not pinned to the scrub, and return the other digests.
+
+        No write to an old pack was in progress at a crash. Each copy is accepted once, so one that
+        has failed a read is repaired.
+        """
+        accepted = [
+            digest
+            for digest in digests
+            if (location := self._directory.find_location(digest))
+            and location.pack in self._old_packs
+            and location.flags & BULK_FLAG
+            and self._inventory.is_unread_kept_blob(digest)
+        ]
+        self._inventory.record_copies(accepted)
+        return [digest for digest in digests if digest not in accepted]
+
     def record_verified_blobs(self, blobs: list[Blob]) -> list[bytes]:
         """Return the digests of `blobs`, less those that were collected during their read."""
         digests = [blob.digest for blob in blobs if blob.digest in self._directory.index]
@@ -137,6 +162,13 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
+
+
+def _find_old_packs(packs: Iterable[Pack]) -> set[Pack]:
+    newest_first = sorted(packs, key=lambda pack: pack.modified_at_ns, reverse=True)
+    newer_bytes = accumulate((pack.file_bytes for pack in newest_first), initial=0)
+    pairs = zip(newest_first, newer_bytes, strict=False)
+    return {pack for pack, byte_count in pairs if byte_count > RECENT_PACK_BYTES}
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:

@@ -13,6 +13,8 @@ WINDOW_S = 0.5
 MIN_WINDOW_BYTES = 256 * 2**10
 MAX_WINDOW_BYTES = 32 * 2**20
 MIN_MEASUREMENT_S = 2.0
+# New connections take seconds to fill a distant link, so a rate that has risen is measured again.
+RISING_RATE_FACTOR = 1.15
 PACED_DURATION_FACTOR = 8
 MAX_PACED_DURATION_S = 30.0
 # Puts with a lower share of the link are below TCP's fair share, so repair does not limit them.
@@ -69,6 +71,7 @@ class RepairPacer:
     def record_idle(self) -> None:
         """Note that no blob waits for a request, so the rate of replies is not the link's."""
         self._measured_since_s, self._paced_until_s = None, -math.inf
+        self._link_bytes_per_s = 0.0
 
     def _measure_link(self, byte_count: int, now_s: float) -> None:
         if self._measured_since_s is None:
@@ -80,8 +83,9 @@ class RepairPacer:
             return
         self._measured_since_s = None
         total_bytes = self._measured_put_bytes + self._measured_repair_bytes
-        if self._measured_put_bytes >= MIN_PUT_SHARE * total_bytes:
-            self._link_bytes_per_s = total_bytes / duration_s
+        is_rising = total_bytes / duration_s > RISING_RATE_FACTOR * self._link_bytes_per_s
+        self._link_bytes_per_s = total_bytes / duration_s
+        if not is_rising and self._measured_put_bytes >= MIN_PUT_SHARE * total_bytes:
             paced_s = min(PACED_DURATION_FACTOR * duration_s, MAX_PACED_DURATION_S)
             self._paced_until_s = now_s + paced_s
             self._token_bytes, self._refilled_at_s = 0.0, now_s

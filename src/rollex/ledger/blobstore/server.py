@@ -211,10 +211,12 @@ class _Store:
         options = self._options
         replica = RpcClient(options.replica_addresses[options.node_index], options.security)
         timeouts = Backoff(*FEED_TIMEOUTS_S)
-        was_refused = False
+        was_refused, disk_bytes, next_count_at = False, 0, 0.0
         with contextlib.closing(replica):
             while True:
-                disk_bytes = self._directory.count_file_bytes()
+                if (now := time.monotonic()) >= next_count_at:
+                    disk_bytes = self._directory.count_file_bytes()
+                    next_count_at = now + self._directory.scale_interval(FEED_INTERVAL_S)
                 poll = self._inventory.create_feed_request(disk_bytes)
                 is_full = any(
                     writer.monitor.is_disk_full
@@ -273,7 +275,7 @@ class _Store:
 
     async def _monitor_files(self) -> None:
         while True:
-            await asyncio.sleep(FILE_CHECK_INTERVAL_S)
+            await asyncio.sleep(self._directory.scale_interval(FILE_CHECK_INTERVAL_S))
             with contextlib.suppress(OSError):
                 await self._directory.check_files()
 

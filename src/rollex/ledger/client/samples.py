@@ -12,6 +12,7 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_ARCHIVE_
 from rollex.protocol.pages import decode_bundle, decode_page
 from rollex.protocol.queries import ListBundles, ListDeletedBlobs, ReadLocalSamples, ReadSamples
 from rollex.protocol.samples import EXPORTABLE_STATES, Sample, get_page_index
+from rollex.protocol.volumes import decode_page_address
 from rollex.storage.blob_batch import MAX_BLOB_BYTES
 
 # Ticks expire samples some time after the publication that makes them stale.
@@ -39,13 +40,13 @@ async def read_samples(
         entries = await ledger.query(query, wait_s=_EXPIRY_WAIT_S)
         archived: dict[int, Sample] = {}
         expected_ids = set(batch_ids)
-        page_digests = {
+        addresses = {
             get_page_index(sample_id): entry
             for sample_id, entry in zip(batch_ids, entries, strict=True)
             if isinstance(entry, bytes)
         }
-        for page_index, digest in page_digests.items():
-            page = await fetch_page(ledger, blobs, page_index, digest, decode, is_local=is_local)
+        for page_index, address in addresses.items():
+            page = await fetch_page(ledger, blobs, page_index, address, decode, is_local=is_local)
             archived.update((s.sample_id, s) for s in page if s.sample_id in expected_ids)
         samples += [
             archived[sample_id] if isinstance(entry, bytes) else entry
@@ -161,25 +162,25 @@ async def fetch_page(
     ledger: LedgerClient,
     blobs: BlobClient,
     page_index: int,
-    digest: bytes,
+    address: bytes,
     decode: Callable[[bytes], list[Sample]] = decode_page,
     *,
     is_local: bool = False,
 ) -> list[Sample]:
-    # The page may have been reduced since `digest` was read.
+    # The page may have been reduced or merged since `address` was read.
     sample_ids = [page_index * SAMPLES_PER_ARCHIVE_PAGE + 1]
     query = ReadLocalSamples(sample_ids) if is_local else ReadSamples(sample_ids)
 
     async def is_page_current() -> bool:
-        return await ledger.query(query) == [digest]
+        return await ledger.query(query) == [address]
 
-    reading = blobs.get_blobs([digest], is_bulk=True)
+    reading = _read_page(blobs, page_index, address)
     [data] = await read_while_needed(reading, is_page_current) or [None]
     if data is not None:
         return decode(data)
     [entry] = await ledger.query(query)
-    if not isinstance(entry, bytes) or entry == digest:
-        raise CorruptDataError(f"no store holds archive page {digest.hex()}")
+    if not isinstance(entry, bytes) or entry == address:
+        raise CorruptDataError(f"no store holds archive page {page_index}")
     return await fetch_page(ledger, blobs, page_index, entry, decode, is_local=is_local)
 
 
@@ -193,6 +194,18 @@ def _align_payloads(
         return payloads
     by_id = {s.sample_id: payload for s, payload in zip(subset, payloads, strict=True)}
     return [by_id.get(sample.sample_id) for sample in samples]
+
+
+async def _read_page(blobs: BlobClient, page_index: int, address: bytes) -> list[bytes | None]:
+    """Return a list of one page, which is None if no store holds it."""
+    if (volume := decode_page_address(address)) is None:
+        return await blobs.get_blobs([address], is_bulk=True)
+    [table] = await blobs.get_payloads([volume.locate_table()])
+    if table is None:
+        return [None]
+    return await blobs.get_payloads(
+        [volume.locate_pages(table)[page_index - volume.first_page_index]]
+    )
 
 
 async def _read_from_ready_stores(

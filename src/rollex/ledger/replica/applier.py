@@ -148,7 +148,7 @@ class Applier:
             return Reason.UNAVAILABLE, f"the query failed: {error!r}"
 
     def _create_feed_update(self, request: FeedRequest, is_caught_up: bool) -> bytes:
-        if request.position is None:
+        if request.position is None and request.table_position is None:
             # The store has just started, so its disk is suspect again.
             self._is_repair_check_started = False
         if is_caught_up and not self._is_repair_check_started:

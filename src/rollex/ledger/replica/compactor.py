@@ -1,23 +1,27 @@
-"""Rewrites the archived pages that the ledger names: bundles their payloads or reduces them."""
+"""Rewrites the archived pages that the ledger names: bundles, reduces or merges them."""
 
 import asyncio
 import logging
+import time
 from collections.abc import Iterator
 
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.ledger.client.samples import fetch_page, read_unmerged_payloads
+from rollex.ledger.client.samples import fetch_page, read_deletable_blobs, read_unmerged_payloads
 from rollex.ledger.client.staging import Uploader, submit_with_uploads
-from rollex.protocol.commands import BundlePayloads, ReducePage
-from rollex.protocol.errors import RollexError
+from rollex.protocol.commands import BundlePayloads, ReducePage, StoreVolume
+from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.protocol.pages import encode_bundle, encode_page, reduce_record
 from rollex.protocol.queries import Compaction, GetCompaction
 from rollex.protocol.samples import EXPORTABLE_STATES, Sample
+from rollex.protocol.volumes import decode_page_address, encode_volume
 
 BUNDLE_BYTES = 4 * 2**20
 
 _POLL_S = 30.0
 _RETRY_DELAY_S = 1.0
+_READ_TIMEOUT_S = 30.0
+_TYPICAL_PAGE_BYTES = 128 * 2**10
 
 _logger = logging.getLogger(__name__)
 
@@ -33,7 +37,15 @@ async def run_compactor(ledger: LedgerClient, blobs: BlobClient) -> None:
 
 
 async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Compaction) -> None:
-    samples = await fetch_page(ledger, blobs, compaction.page_index, compaction.digest)
+    if compaction.merged_digests or (
+        compaction.is_reduction and decode_page_address(compaction.address)
+    ):
+        started_at = time.monotonic()
+        await _write_volume(ledger, blobs, compaction)
+        # A run from before volumes has a long backlog, which must leave time for its samples.
+        await asyncio.sleep(time.monotonic() - started_at)
+        return
+    samples = await fetch_page(ledger, blobs, compaction.page_index, compaction.address)
     if compaction.is_reduction:
         data = encode_page(list(map(reduce_record, samples)))
         await ledger.submit(
@@ -51,6 +63,31 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
         return BundlePayloads(compaction.page_index, samples[-1].leased_at_ms, uploads)
 
     await submit_with_uploads(ledger, blobs, upload_bundles)
+
+
+async def _write_volume(ledger: LedgerClient, blobs: BlobClient, compaction: Compaction) -> None:
+    if (volume := decode_page_address(compaction.address)) is None:
+        first_index = compaction.page_index
+        found = await read_deletable_blobs(
+            ledger,
+            blobs,
+            compaction.merged_digests,
+            timeout_s=_READ_TIMEOUT_S,
+            max_blob_bytes=_TYPICAL_PAGE_BYTES,
+        )
+        if len(pages := list(filter(None, found))) < len(found):
+            raise CorruptDataError(
+                f"no store holds {len(found) - len(pages)} of the pages to merge"
+            )
+    else:
+        first_index, pages = volume.first_page_index, []
+        for index in range(first_index, volume.end_page_index):
+            samples = await fetch_page(ledger, blobs, index, compaction.address)
+            pages.append(encode_page(list(map(reduce_record, samples))))
+    data, table_digest = await asyncio.to_thread(encode_volume, pages)
+    upload = await blobs.put_blobs([data], is_bulk=True)
+    fields = compaction.reduced_page_count, compaction.is_reduction, upload, table_digest
+    await ledger.submit(StoreVolume(first_index, len(pages), *fields))
 
 
 def _group_exportable_samples(samples: list[Sample]) -> Iterator[list[Sample]]:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from itertools import groupby
 
+from rollex.exchange.cell.retention.volumes import find_page_address
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import ArchivePage
@@ -91,7 +92,6 @@ def read_samples(
     if len(samples) == len(query.sample_ids):
         return samples
     return [
-        state.samples.get(sample_id)
-        or state.retention.archived_pages.get(get_page_index(sample_id))
+        state.samples.get(sample_id) or find_page_address(state, get_page_index(sample_id))
         for sample_id in query.sample_ids
     ]

@@ -1,7 +1,8 @@
 """Bounds the memory and the disk that archived pages use, oldest page first.
 
 A page's retained payloads are merged into bundles while there are too many single ones. Its records
-are reduced while they use too much of the disk limit. See journal/long-runs.md.
+are reduced while they use too much of the disk limit. Then it joins a volume. See
+journal/long-runs.md.
 """
 
 from rollex.exchange.cell.retention.archive import store_page
@@ -10,6 +11,7 @@ from rollex.exchange.cell.retention.disk_space import (
     count_record_bytes,
     get_blob_limit_bytes,
 )
+from rollex.exchange.cell.retention.volumes import find_page_address, list_mergeable_pages
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.uploads import check_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage
@@ -17,19 +19,25 @@ from rollex.protocol.queries import Compaction, GetCompaction, ListBundles
 
 
 def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None:
-    blobs, pages = state.blobs, state.retention.archived_pages
-    has_excess_payloads = blobs.retained_count > state.settings.retention.max_unbundled_payloads
-    if has_excess_payloads and (index := state.retention.bundled_page_count) in pages:
+    retention, pages = state.retention, state.retention.archived_pages
+    max_payload_count = state.settings.retention.max_unbundled_payloads
+    if state.blobs.retained_count > max_payload_count and retention.bundled_page_count in pages:
+        index = retention.bundled_page_count
         return Compaction(index, pages[index], is_reduction=False)
-    has_excess_records = not state.is_backup_running and (
-        count_record_bytes(state) > get_blob_limit_bytes(state.settings) * RECORD_SHARE_OF_BLOBS
-    )
+    if state.is_backup_running:
+        return None
+    limit_bytes = get_blob_limit_bytes(state.settings)
+    reduced_count = retention.reduced_page_count
     # A reduced record lacks the digest by which a single payload is read.
     if (
-        has_excess_records
-        and (index := state.retention.reduced_page_count) < state.retention.bundled_page_count
+        count_record_bytes(state) > limit_bytes * RECORD_SHARE_OF_BLOBS
+        and reduced_count < retention.bundled_page_count
+        and (address := find_page_address(state, reduced_count))
     ):
-        return Compaction(index, pages[index], is_reduction=True)
+        return Compaction(reduced_count, address, True, reduced_count)
+    if indexes := list_mergeable_pages(state, limit_bytes):
+        digests = [pages[index] for index in indexes]
+        return Compaction(indexes.start, digests[0], False, reduced_count, digests)
     return None
 
 
@@ -46,12 +54,9 @@ def bundle_payloads(state: CellState, command: BundlePayloads) -> None:
 
 
 def reduce_page(state: CellState, command: ReducePage) -> None:
-    is_next_page = (
-        command.page_index
-        == state.retention.reduced_page_count
-        < state.retention.bundled_page_count
-    )
-    if is_next_page and not state.is_backup_running:
+    index, retention = command.page_index, state.retention
+    is_next_page = index == retention.reduced_page_count < retention.bundled_page_count
+    if is_next_page and index in retention.archived_pages and not state.is_backup_running:
         store_page(state, command.page_index, command.upload)
         state.retention.reduced_page_count += 1
 

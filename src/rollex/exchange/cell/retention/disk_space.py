@@ -71,7 +71,9 @@ def estimate_sealed_bytes(state: CellState) -> float:
 def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
     """Return the size of the cell's records and of its even share of a minimal step."""
     record_bytes: float = count_record_bytes(state)
-    if state.retention.reduced_page_count in state.retention.archived_pages:
+    retention = state.retention
+    reduced_count = retention.reduced_page_count
+    if reduced_count < retention.bundled_page_count or reduced_count in retention.archived_pages:
         record_bytes = min(record_bytes, get_blob_limit_bytes(settings) * RECORD_SHARE_OF_BLOBS)
     return (
         record_bytes

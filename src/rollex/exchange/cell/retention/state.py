@@ -4,6 +4,7 @@ from msgspec import Struct, field
 
 from rollex.exchange.uploads import FileUse
 from rollex.protocol.batches import BatchContents, BatchId
+from rollex.protocol.volumes import Volume
 
 
 class RetentionState(Struct):
@@ -12,6 +13,8 @@ class RetentionState(Struct):
     # Per page, the IDs that are unissued, not terminal, or consumed after the checkpoint.
     page_reference_counts: dict[int, int] = {}
     finished_page_indexes: list[int] = []
+    volumes: list[Volume] = []
+    # The digest of each archived page that is not in a volume.
     archived_pages: dict[int, bytes] = {}
     # The pages below this index have reduced records.
     reduced_page_count: int = 0
