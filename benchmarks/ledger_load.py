@@ -48,7 +48,7 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
 from rollex.protocol.messages import Commit, Demand, Reservation
-from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
+from rollex.protocol.operations import AttachSession, RevealSample
 from rollex.protocol.payloads import Payload, encode_payload
 from rollex.protocol.queries import GetCredit, GetStatus
 from rollex.protocol.roles import Role
@@ -179,13 +179,10 @@ class Worker:
             digest, bytes(64),
         )  # fmt: skip
         reveal = RevealSample(
-            self.worker_id, lease.sample_id, digest, bytes(16), digest, len(payload),
-            sequence.token_count, [], segments=generation.segments,
+            self.worker_id, commit, bytes(16), digest, len(payload), sequence.token_count,
+            segments=generation.segments,
         )  # fmt: skip
-        intake.submit_operation(
-            CommitSample(self.worker_id, commit),
-            lambda _: intake.submit_reveal(reveal, payload, lambda _: None),
-        )
+        intake.submit_reveal(reveal, payload, lambda _: None)
         self.free_slot_count += 1
         self.send_demand()
 

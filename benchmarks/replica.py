@@ -31,7 +31,7 @@ from rollex.protocol.errors import UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.messages import Commit, Demand
-from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
+from rollex.protocol.operations import AttachSession, RevealSample
 from rollex.protocol.queries import CountReadySamples, ListFinishedPages
 from rollex.protocol.records import Run, RunDescription
 from rollex.protocol.settings import RunSettings
@@ -40,7 +40,7 @@ from rollex.transport.security import Security
 from tests.support.demands import create_update
 from tests.support.exchange import (
     NO_AUDITS,
-    RECEIPTS,
+    create_bundle,
     create_publication,
     create_upload,
     hash_text,
@@ -120,18 +120,14 @@ class Load:
             next_at = max(next_at + interval_s, time.monotonic() - 1)
             demand = Demand(self._version, arguments.batch_size, 0)
             (result,) = await self._time_intake([create_update(worker_id, session_id, demand)])
-            commits, reveals = [], []
+            reveals = []
             for lease in result.grants[0].leases:
                 digest, weights_hash = os.urandom(32), hash_text(f"weights {lease.version}")
                 key = (lease.sample_id, lease.task_id, lease.seed, lease.version)
-                commits.append(
-                    CommitSample(worker_id, Commit(*key, weights_hash, digest, bytes(64)))
-                )
-                reveal = (lease.sample_id, digest, bytes(16), digest, 16_000, 2000, RECEIPTS)
-                reveals.append(RevealSample(worker_id, *reveal))
-            await self._time_intake(commits)
-            results = await self._time_intake(reveals)
-            self.sample_count += results.count(None)
+                commit = Commit(*key, weights_hash, digest, bytes(64))
+                reveals.append(RevealSample(worker_id, commit, bytes(16), digest, 16_000, 2000))
+            (result,) = await self._time_intake([create_bundle(reveals)])
+            self.sample_count += len(reveals) - len(result.refusals)
 
     async def run_verifier(self) -> None:
         for sequence in itertools.count():

@@ -15,9 +15,10 @@ import multiprocessing
 import pickle
 import random
 import time
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from dataclasses import dataclass
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -27,13 +28,18 @@ from rollex.exchange.machine import Exchange
 from rollex.ledger.replica.archiver import SAMPLES_PER_READ
 from rollex.protocol import commands, queries
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
+from rollex.protocol.limits import (
+    CHECK_LEASE_MS,
+    MAX_SAMPLES_PER_COMMAND,
+    SAMPLES_PER_SHORT_COMMAND,
+)
 from rollex.protocol.messages import Commit, Grant
-from rollex.protocol.operations import CommitSample, LeaseRequest, RevealSample, UpdateSessions
+from rollex.protocol.operations import LeaseRequest, RevealSample, UpdateSessions
 from rollex.protocol.rewards import BaselineKind
+from rollex.protocol.run import SamplingParameters
 from rollex.protocol.segments import Segment, count_tokens, extend_segments, truncate_segments
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
-from tests.support.exchange import HOST, RECEIPTS, Harness, create_upload, hash_text
+from tests.support.exchange import HOST, Harness, create_bundle, create_upload, hash_text
 
 ROUND_MS = 10
 HEARTBEAT_MS = 8000
@@ -98,8 +104,9 @@ class Recorder(Harness):
         self.load, self.options, self.output = load, options, output
         self.rng = random.Random(0)
         self.timers = defaultdict(list)
-        self.operations = defaultdict(list)
-        self.open_audit_count = 0
+        self.reveals = []
+        # By sample ID, the time of the next renewal. Earliest first.
+        self.open_audits = OrderedDict()
         # By session ID and sample ID.
         self.reservations = defaultdict(dict)
         self.requests, self.extensions, self.sequence = [], [], 0
@@ -107,6 +114,7 @@ class Recorder(Harness):
             problem_count=100_000,
             group_size=options.group_size,
             baseline=options.baseline,
+            sampling=SamplingParameters(max_tokens=16_384),
             max_batch_samples=load.max_batch_samples,
             verification=VerificationSettings(max_audit_rate=load.max_audit_rate),
             retention=RetentionSettings(disk_limit_mb=load.disk_limit_mb),
@@ -161,14 +169,9 @@ class Recorder(Harness):
 
     def send_operations(self):
         self.send_demands()
-        operations, self.operations = self.operations, defaultdict(list)
-        size = self.load.operations_per_intake
-        for name, items in operations.items():
-            for start in range(0, len(items), size):
-                batch = items[start : start + size]
-                results = self.apply(commands.Intake([item[0] for item in batch]), name)
-                for (_, handle_result), result in zip(batch, results, strict=True):
-                    handle_result(result)
+        reveals, self.reveals, size = self.reveals, [], self.load.operations_per_intake
+        for start in range(0, len(reveals), size):
+            self.apply(commands.Intake([create_bundle(reveals[start : start + size])]), "reveals")
 
     def send_demands(self):
         """The extensions have their own operation only so that they are timed apart."""
@@ -226,24 +229,25 @@ class Recorder(Harness):
         token_count = min(self.rng.randrange(500, 3500), count_tokens(reserved))
         segments = truncate_segments(reserved, token_count)
         reveal = RevealSample(
-            worker.worker_id, sample_id, digest, bytes(16), digest, PAYLOAD_BYTES, token_count,
-            RECEIPTS, segments=segments[1:] and segments, claimed_score=float(sample_id % 2),
-        )  # fmt: skip
-
-        def send_reveal(_result):
-            self.operations["RevealSample"].append((reveal, lambda _: None))
-
-        commit_operation = CommitSample(worker.worker_id, commit)
-        self.operations["CommitSample"].append((commit_operation, send_reveal))
+            worker.worker_id, commit, bytes(16), digest, PAYLOAD_BYTES, token_count
+        )
+        reveal.segments, reveal.claimed_score = segments[1:] and segments, float(sample_id % 2)
+        self.reveals.append(reveal)
 
     def run_verifier(self):
-        checks = self.take_checks(2048, min(2048, 5000 - self.open_audit_count), capacity=5000)
-        self.open_audit_count += len(checks.audits)
+        audits = self.open_audits
+        renewed_ids = [*takewhile(lambda sample_id: audits[sample_id] <= self.time_ms, audits)]
+        count = min(2048, 5000 - len(audits))
+        checks = self.take_checks(2048, count, capacity=5000, renewed_audit_ids=renewed_ids)
+        for sample_id in (*renewed_ids, *(sample.sample_id for sample in checks.audits)):
+            audits[sample_id] = self.time_ms + CHECK_LEASE_MS // 3
+            audits.move_to_end(sample_id)
         self.call_later(30, self.report_verdicts, checks.rescores, False)
         self.call_later(self.load.sample_ms / 3, self.report_verdicts, checks.audits, True)
 
     def report_verdicts(self, samples, is_audit):
-        self.open_audit_count -= is_audit * len(samples)
+        for sample in samples if is_audit else ():
+            del self.open_audits[sample.sample_id]
         verdicts = [
             commands.Verdict(s.sample_id, is_audit, commands.Outcome.FAIL, evidence=s)
             if is_audit and self.rng.random() < self.load.forged_share

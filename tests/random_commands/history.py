@@ -23,7 +23,7 @@ from rollex.protocol.task_changes import DefaultKey, NamedKey, TaskChange
 from rollex.protocol.volumes import decode_page_address
 from tests.random_commands.replicas import ReplicaPair, accepted_counts
 from tests.support.demands import create_update, extract_grant
-from tests.support.exchange import hash_text
+from tests.support.exchange import create_bundle, hash_text
 
 
 class Session:
@@ -41,6 +41,7 @@ class History:
         self.logs = [ReplicaPair()]
         self.max_cell_count = rng.choice([1, 1, 2, 3])
         self.sessions, self.checks, self.claims, self.prepared, self.delayed = [], [], [], [], []
+        self.recent_reveals = {}
         self.failure_share = rng.choice([0, 0.05, 0.2, 0.5])
         self.empty_step_share = rng.choice([0, 0.1, 0.5])
         self.checkpoint_share = rng.choice([0.02, 0.5])
@@ -318,7 +319,7 @@ class History:
         reservation = Reservation(lease.sample_id, tuple(Segment(x, length) for x in versions))
         demand = Demand(versions[-1], 0, 0, reservations=[reservation])
         self.send_demand(session, demand)
-        commitment = hash_text(f"commitment {lease.sample_id}")
+        commitment = hash_text(f"commitment {lease.sample_id} {self.draw_bool(0.1)}")
         commit = Commit(
             lease.sample_id,
             lease.task_id,
@@ -328,31 +329,32 @@ class History:
             commitment,
             bytes(64),
         )
-        self.submit_operation(session, o.CommitSample(session.worker_id, commit))
+        if self.draw_bool(0.2):
+            self.submit_operation(session, o.CheckCommit(session.worker_id, commit))
         segments = reservation.segments if versions[1:] else ()
         digest = hash_text(f"payload {lease.task_id % 180} {versions} {self.draw_bool(0.2)}")
         token_count = length * len(versions)
         reveal = o.RevealSample(
             session.worker_id,
-            lease.sample_id,
-            commitment,
+            commit,
             bytes(16),
             digest,
             8 * token_count,
             token_count,
-            self.create_receipts(session.cell_index),
             self.rng.choice([0, 50, 2**63 - 1]),
             segments,
             claimed_score=self.rng.choice([None, 0.0, 1.0, 1.0, 1.0]),
         )
-        if self.draw_bool(0.5):
-            reveal.bundle_digest = hash_text(f"bundle {lease.sample_id // 6}")
-            reveal.bundle_size, reveal.payload_offset = 6000, lease.sample_id % 6 * 1000
-        if self.draw_bool(0.05):
+        # Some of the cell's latest reveals are repeated, or follow a refusal.
+        earlier = self.recent_reveals.setdefault(session.cell_index, collections.deque(maxlen=4))
+        reveals = [*(each for each in earlier if self.draw_bool(0.5)), reveal]
+        earlier.append(reveal)
+        bundle = create_bundle(reveals, self.create_receipts(session.cell_index))
+        if self.draw_bool(0.15):
             run_id = self.logs[session.cell_index].cell.run_id
-            self.delayed.append((session.cell_index, c.Intake([reveal]), run_id))
+            self.delayed.append((session.cell_index, c.Intake([bundle]), run_id))
         else:
-            self.submit_operation(session, reveal)
+            self.submit_operation(session, bundle)
 
     def run_verifier(self):
         rng, cell_index = self.rng, self.draw_cell_index()

@@ -17,7 +17,7 @@ from rollex.protocol.messages import Grant
 from rollex.protocol.operations import (
     Operation,
     OperationResult,
-    RevealSample,
+    RevealBundle,
     SessionUpdates,
     UpdateSessions,
 )
@@ -54,7 +54,7 @@ class GatewayProcess:
         self.loop.create_task(self._serve_request(operations, reply))
 
     async def submit(self, command: Intake) -> list[OperationResult]:
-        if all(isinstance(operation, RevealSample) for operation in command.operations):
+        if all(isinstance(operation, RevealBundle) for operation in command.operations):
             self._world.counters["reveal beside an ordered command"] += self._has_ordered_call
             return await self._run_call(self._ledger.call(command))
         require(not self._has_ordered_call, "a gateway has two ordered commands in flight")
@@ -69,25 +69,20 @@ class GatewayProcess:
     async def _serve_request(
         self, operations: list[Operation], reply: Callable[[Any], None]
     ) -> None:
-        """As on a real connection, the reveals follow the results of their commits."""
+        """It forms its own bundles from those of the worker, which have one reveal each."""
         futures = [self.loop.create_future() for _ in operations]
-        for is_reveal in (False, True):
-            pending = []
-            for operation, future in zip(operations, futures, strict=True):
-                if isinstance(operation, RevealSample) != is_reveal:
-                    continue
-                pending.append(future)
-                if is_reveal:
-                    reveal = replace(operation, receipts=[])
-                    payload = reveal.payload_digest.ljust(reveal.payload_size)
-                    self._intake.submit_reveal(reveal, payload, future.set_result)
-                elif isinstance(operation, UpdateSessions):
-                    self._submit_demand(operation, future)
-                else:
-                    self._intake.submit_operation(operation, future.set_result)
-            for future in pending:
-                reason = getattr(await future, "reason", None)
-                require(reason is not Reason.INVALID_RECEIPT, "a worker got invalid_receipt")
+        for operation, future in zip(operations, futures, strict=True):
+            if isinstance(operation, RevealBundle):
+                [reveal] = operation.reveals
+                payload = reveal.payload_digest.ljust(reveal.payload_size)
+                self._intake.submit_reveal(reveal, payload, future.set_result)
+            elif isinstance(operation, UpdateSessions):
+                self._submit_demand(operation, future)
+            else:
+                self._intake.submit_operation(operation, future.set_result)
+        for future in futures:
+            reason = getattr(await future, "reason", None)
+            require(reason is not Reason.INVALID_RECEIPT, "a worker got invalid_receipt")
         reply([future.result() for future in futures])
 
     def _submit_demand(self, operation: UpdateSessions, future: asyncio.Future) -> None:

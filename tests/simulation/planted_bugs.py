@@ -14,7 +14,7 @@ from rollex.consensus.leader import Leader
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.exchange.blobs import BlobTable
-from rollex.exchange.cell import bans
+from rollex.exchange.cell import bans, submissions
 from rollex.exchange.cell.batches import seals
 from rollex.exchange.cell.scheduling import sessions
 from rollex.exchange.cell.verification import audits, decisions, outcomes, voters, votes
@@ -129,7 +129,7 @@ PLANTED_BUGS = {
         "[tasks.create_task(queue.run()) for queue in (self._reveals, self._operations)]",
     ),
     "gateway_does_not_renew_a_receipt": PlantedBug(
-        IntakeQueue._finish_reveal, "Reason.INVALID_RECEIPT", "None"
+        IntakeQueue._finish_bundle, "Reason.INVALID_RECEIPT", "None"
     ),
     "worker_stays_on_a_silent_gateway": PlantedBug(
         GatewayPolicy.handle_silence, "silence_s > ", "0 > "
@@ -139,6 +139,9 @@ PLANTED_BUGS = {
     ),
     "seal_skips_the_ban": PlantedBug(
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
+    ),
+    "acknowledge_a_second_commitment": PlantedBug(
+        submissions._find_committed_sample, "commit.commitment != sample.commitment", "False"
     ),
     "seal_skips_the_lag_check": PlantedBug(seals.select_batch, "state.select_fresh", "list"),
     "unfenced_learner": PlantedBug(learner.check_epoch, "epoch != state.epoch or ", ""),

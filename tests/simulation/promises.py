@@ -12,7 +12,7 @@ from rollex.protocol.batches import BatchId, SampleRecord
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Command, Outcome
 from rollex.protocol.messages import Grant, Refusal
-from rollex.protocol.operations import AttachSession, CommitSample, RevealSample, SessionUpdates
+from rollex.protocol.operations import AttachSession, RevealBundle, RevealSample, SessionUpdates
 from rollex.protocol.queries import VoterStatus
 from rollex.protocol.records import Ban, BanCause
 from rollex.protocol.samples import Lease
@@ -139,13 +139,16 @@ class PromiseChecker:
             self._leases.update((lease.sample_id, lease) for lease in result.leases)
         elif isinstance(operation, AttachSession):
             self._check_attachment(operation)
-        elif isinstance(operation, CommitSample):
-            self._commitments.setdefault(operation.commit.sample_id, operation.commit.commitment)
-        elif isinstance(operation, RevealSample):
-            if operation.sample_id in self.acknowledged_digests:
-                self._counters["reveal repeated"] += 1
-            else:
-                self._check_acknowledgement(operation)
+        elif isinstance(operation, RevealBundle):
+            for index, reveal in enumerate(operation.reveals):
+                if (refusal := result.refusals.get(index)) is not None:
+                    self._counters[f"refused: {refusal.reason}"] += 1
+                elif (commitment := self._commitments.get(reveal.commit.sample_id)) is not None:
+                    is_repeat = commitment == reveal.commit.commitment
+                    require(is_repeat, "P2a: two commitments of a sample are acknowledged")
+                    self._counters["reveal repeated"] += 1
+                else:
+                    self._check_acknowledgement(reveal, operation.bundle_digest)
 
     def _check_attachment(self, attachment: AttachSession) -> None:
         latest = self._attachments.get(attachment.public_key, attachment)
@@ -156,12 +159,12 @@ class PromiseChecker:
         )
         self._attachments[attachment.public_key] = attachment
 
-    def _check_acknowledgement(self, reveal: RevealSample) -> None:
-        sample_id = reveal.sample_id
-        digest = self._blob_digests[sample_id] = reveal.bundle_digest or reveal.payload_digest
-        self._counters["sample acknowledged in a bundle"] += bool(reveal.bundle_digest)
+    def _check_acknowledgement(self, reveal: RevealSample, bundle_digest: bytes) -> None:
+        sample_id = reveal.commit.sample_id
+        digest = self._blob_digests[sample_id] = bundle_digest or reveal.payload_digest
+        self._counters["sample acknowledged in a bundle"] += bool(bundle_digest)
         require(self._count_copies(digest) >= 2, "P1: acknowledged with one copy")
-        require(self._commitments.get(sample_id) == reveal.commitment, "P2a: no matching commit")
+        self._commitments[sample_id] = reveal.commit.commitment
         lag = self.version - self._leases[sample_id].version
         require(lag <= self._max_lag, f"P2d: acknowledged with lag {lag}")
         require(reveal.worker_id not in self._banned_worker_ids, "P4: a banned worker revealed")

@@ -10,9 +10,10 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Release, Welcome
 from rollex.protocol.operations import (
     AttachSession,
-    CommitSample,
+    BundleResult,
     Operation,
     ReleaseLeases,
+    RevealBundle,
     RevealSample,
 )
 from rollex.protocol.queries import GetRun
@@ -26,7 +27,7 @@ from tests.support.demands import create_update, extract_grant
 INVITE_ID = compute_digest(b"invite")
 FAULTY_RUN_GROUP_SIZE = 4
 _SLOT_COUNT = 3
-_RETRYABLE_REASONS = (Reason.INVALID_RECEIPT, Reason.NOT_COMMITTED, Reason.UNAVAILABLE)
+_RETRYABLE_REASONS = (Reason.INVALID_RECEIPT, Reason.UNAVAILABLE)
 
 
 class Worker:
@@ -115,19 +116,23 @@ class Worker:
         world, failed_ids = self._world, []
         digests = {lease: self._generate_payload(lease) for lease in leases}
         while digests:
-            upload = yield from self._ledger.put_blobs(list(digests.values()))
+            attempts = [*digests.items()]
+            if not world.is_healed and world.draw_chance(0.1):
+                # It commits to a second payload through another gateway, which accepts that too.
+                attempts.append((attempts[0][0], world.random.randbytes(32)))
+            upload = yield from self._ledger.put_blobs([digest for _, digest in attempts])
             if not world.is_healed and world.draw_chance(0.05):
                 yield world.draw_duration(2000)
             operations: list[Operation] = []
-            for lease, digest in digests.items():
+            for lease, digest in attempts:
                 key = (lease.sample_id, lease.task_id, lease.seed, lease.version)
-                reveal = (lease.sample_id, digest, bytes(16), digest, 1000, 10, upload.receipts)
-                operations += [
-                    CommitSample(worker_id, Commit(*key, weights_hash, digest, bytes(64))),
-                    RevealSample(worker_id, *reveal, claimed_score=compute_claim(lease, digest)),
-                ]
+                commit = Commit(*key, weights_hash, digest, bytes(64))
+                reveal = RevealSample(worker_id, commit, bytes(16), digest, 1000, 10)
+                reveal.claimed_score = compute_claim(lease, digest)
+                operations.append(RevealBundle(upload.receipts, [reveal]))
             results = yield from self._submit(operations)
-            for lease, result in zip(list(digests), results[1::2], strict=True):
+            for lease, outcome in zip(list(digests), results, strict=False):
+                result = outcome.refusals.get(0) if isinstance(outcome, BundleResult) else outcome
                 if result is not None and result.reason in _RETRYABLE_REASONS:
                     continue
                 del digests[lease]

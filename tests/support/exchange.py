@@ -21,8 +21,9 @@ from rollex.protocol.manifests import Artifact, StoredFile
 from rollex.protocol.messages import Commit, Demand, Refusal, Release, Reservation
 from rollex.protocol.operations import (
     AttachSession,
-    CommitSample,
+    CheckCommit,
     ReleaseLeases,
+    RevealBundle,
     RevealSample,
 )
 from rollex.protocol.queries import ListFinishedPages
@@ -73,6 +74,11 @@ def create_publication(version, has_checkpoint=True):
         [create_upload(name)] if has_checkpoint else [],
         {},
     )
+
+
+def create_bundle(reveals, receipts=RECEIPTS):
+    digest = compute_digest(b"".join(reveal.payload_digest for reveal in reveals))
+    return RevealBundle(receipts, reveals, digest if reveals[1:] else b"")
 
 
 class HarnessBatch(NamedTuple):
@@ -136,47 +142,46 @@ class Volunteer:
         grant = self.request_grant(0, reservations=[Reservation(lease.sample_id, segments)])
         return bool(grant.reserved)
 
-    def commit(self, lease, content="", **changes):
+    def create_commit(self, lease, content="", **changes):
         commit = Commit(
             lease.sample_id,
             lease.task_id,
             lease.seed,
             lease.version,
-            hash_text(f"weights {lease.version}"),
+            self.harness.state.weights_hashes.get(lease.version, bytes(32)),
             hash_text(f"commitment {lease.sample_id} {content}"),
             bytes(64),
         )
-        commit = msgspec.structs.replace(commit, **changes)
-        self.harness.apply_operation(CommitSample(self.worker_id, commit))
+        return msgspec.structs.replace(commit, **changes)
 
-    def reveal(
-        self, lease, content="", token_count=100, receipts=RECEIPTS, generation_ms=0, segments=()
-    ):
-        self.harness.apply_operation(
-            RevealSample(
-                self.worker_id,
-                lease.sample_id,
-                hash_text(f"commitment {lease.sample_id} {content}"),
-                bytes(16),
-                hash_text(f"payload {lease.task_id} {lease.version} {content}"),
-                8 * token_count,
-                token_count,
-                receipts,
-                generation_ms,
-                segments,
-                claimed_score=self.claimed_score,
-            )
+    def commit(self, lease, content="", **changes):
+        commit = self.create_commit(lease, content, **changes)
+        self.harness.apply_operation(CheckCommit(self.worker_id, commit))
+
+    def create_reveal(self, lease, content="", token_count=100, **changes):
+        reveal = RevealSample(
+            self.worker_id,
+            self.create_commit(lease, content),
+            bytes(16),
+            hash_text(f"payload {lease.task_id} {lease.version} {content}"),
+            8 * token_count,
+            token_count,
+            claimed_score=self.claimed_score,
         )
+        return msgspec.structs.replace(reveal, **changes)
+
+    def reveal(self, lease, content="", token_count=100, receipts=RECEIPTS, **changes):
+        reveal = self.create_reveal(lease, content, token_count, **changes)
+        for refusal in self.harness.reveal_bundle([reveal], receipts).values():
+            raise RefusedError(refusal.reason, refusal.detail)
 
     def submit(self, lease, content="", token_count=100):
-        self.commit(lease, content)
         self.reveal(lease, content, token_count)
 
     def submit_segments(self, lease, token_counts):
         """`token_counts` is keyed by version."""
         self.reserve_tokens(lease, token_counts)
         segments = tuple(itertools.starmap(Segment, token_counts.items()))
-        self.commit(lease)
         self.reveal(lease, "", sum(token_counts.values()), segments=segments[1:] and segments)
 
     def submit_samples(self, count):
@@ -236,6 +241,10 @@ class Harness:
         if isinstance(result, Refusal):
             raise RefusedError(result.reason, result.detail)
         return result
+
+    def reveal_bundle(self, reveals, receipts=RECEIPTS):
+        """Return the refusals by index."""
+        return self.apply_operation(create_bundle(reveals, receipts)).refusals
 
     def advance_time(self, seconds=0.1):
         self.time_ms += int(seconds * 1000)

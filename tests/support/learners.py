@@ -53,7 +53,6 @@ class LearnerHarness(Harness):
     def deliver_samples(self, leases, rewards=None):
         """Submit and verify a sample for each lease."""
         for lease, reward in zip(leases, rewards or [1.0] * len(leases), strict=True):
-            self.volunteer.commit(lease, weights_hash=self.state.weights_hashes[lease.version])
             self.volunteer.reveal(lease)
             self.rescore_all(reward)
 

@@ -45,7 +45,7 @@ def format_worker_errors(errors: list[WorkerError]) -> str:
 def _find_cause(status: Status) -> str:
     """Follow the samples' path backward from the learner, to the first stage that lacks nothing."""
     step, counts = status.step, status.sample_counts
-    lease_count = counts["leased"] + counts["committed"]
+    lease_count = counts["leased"]
     is_backlogged = step.available_count + counts["acknowledged"] >= step.needed_count
     missing_pool, short_pools = describe_missing_pool(status), describe_short_pools(status)
     causes = [

@@ -103,8 +103,8 @@ def _apply_intake(state: State, command: commands.Intake) -> list[operations.Ope
 
 _OPERATION_HANDLERS: _Handlers[CellState] = {
     operations.UpdateSessions: demands.update_sessions,
-    operations.CommitSample: submissions.commit_sample,
-    operations.RevealSample: submissions.reveal_sample,
+    operations.CheckCommit: submissions.check_commit,
+    operations.RevealBundle: submissions.reveal_bundle,
     operations.ReleaseLeases: sessions.release_leases,
     operations.DetachSession: sessions.detach_session,
 }

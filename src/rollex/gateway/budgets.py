@@ -4,6 +4,8 @@ import asyncio
 import time
 from collections.abc import Iterable
 
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION
+
 # A frame costs one credit, and more if it is large or lists many samples.
 BYTES_PER_CREDIT = 65_536
 SAMPLE_IDS_PER_CREDIT = 16
@@ -18,13 +20,20 @@ _MAX_CREDITS = 10_000.0
 class MessageBudget:
     """A token bucket. All connections of a key share one, so reconnecting earns nothing."""
 
-    __slots__ = ("_credits", "_last_credited_id", "_lease_count", "last_spent_at")
+    __slots__ = (
+        "_credits",
+        "_last_credited_id",
+        "_lease_count",
+        "_uncommitted_ids",
+        "last_spent_at",
+    )
 
     def __init__(self) -> None:
         self.last_spent_at = time.monotonic()
         self._credits = _MAX_IDLE_CREDITS
         self._last_credited_id = 0
         self._lease_count = 0
+        self._uncommitted_ids: dict[int, bool] = {}
 
     @property
     def is_exhausted(self) -> bool:
@@ -48,6 +57,14 @@ class MessageBudget:
             self._credits = min(self._credits + _CREDITS_PER_LEASE * len(new_ids), _MAX_CREDITS)
             self._last_credited_id = max(new_ids)
             self._lease_count += len(new_ids)
+            self._uncommitted_ids |= dict.fromkeys(new_ids, True)
+            # Only this removes lost leases.
+            while len(self._uncommitted_ids) > MAX_LEASES_PER_SESSION:
+                del self._uncommitted_ids[next(iter(self._uncommitted_ids))]
+
+    def take_first_commit(self, sample_id: int) -> bool:
+        """Return whether the key has that lease, and has sent this process no commit for it."""
+        return self._uncommitted_ids.pop(sample_id, False)
 
     def take_lease(self) -> bool:
         """Return whether an acknowledgement can be a new one, and not the repeat of another."""

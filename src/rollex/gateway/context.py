@@ -41,6 +41,7 @@ class GatewayContext:
     announcement: bytes = b""
     # That of the newest `RunView`.
     largest_max_tokens: int = 0
+    fresh_versions: range = range(0)
     has_volunteer_checks: bool = False
     # By public key, for the workers that were recently connected.
     budgets: dict[bytes, MessageBudget] = field(default_factory=dict)

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from prometheus_client import Histogram
 
@@ -17,9 +17,11 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Refusal
 from rollex.protocol.operations import (
     AttachSession,
+    BundleResult,
     Operation,
     OperationResult,
     ReleaseLeases,
+    RevealBundle,
     RevealSample,
     UpdateSessions,
 )
@@ -27,7 +29,6 @@ from rollex.transport.batcher import Batcher
 
 OnResult: TypeAlias = Callable[[OperationResult], None]
 _PendingOperation: TypeAlias = tuple[Operation, OnResult]
-_PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
 # one process and for all gateway processes together (journal/gateway-cpu.md).
@@ -45,7 +46,7 @@ _MAX_BYTES_PER_WRITE = 512 * 1024
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
 # Each takes the ledger as long as this many listed IDs.
-_IDS_PER_EXTENSION, _IDS_PER_REQUEST = 4, 16
+_IDS_PER_EXTENSION, _IDS_PER_REQUEST, _IDS_PER_REVEAL = 4, 16, 16
 _MAX_QUEUED_OPERATIONS = 100_000
 _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
@@ -60,10 +61,17 @@ _STAGE_SECONDS = Histogram(
 )
 
 
+class _PendingReveal(NamedTuple):
+    sample: RevealSample
+    payload: bytes
+    on_result: OnResult
+    is_retry: bool
+
+
 class IntakeQueue:
     """Submits operations in order, one command at a time, and retries until the ledger answers.
 
-    A reveal depends only on its commit, which is already applied, so it may use another command.
+    A reveal depends only on reservations that are already applied, so it may use another command.
     """
 
     def __init__(self, ledger: LedgerClient, blobs: BlobClient, process_count: int = 1) -> None:
@@ -105,11 +113,13 @@ class IntakeQueue:
         is_batch_ready = len(self._operations) + 1 >= _EFFICIENT_OPERATION_COUNT
         self._operations.add_item((operation, on_result), is_urgent=is_batch_ready)
 
-    def submit_reveal(self, operation: RevealSample, payload: bytes, on_result: OnResult) -> None:
-        """Make `payload` durable on two stores, then submit `operation` with their receipts."""
+    def submit_reveal(
+        self, sample: RevealSample, payload: bytes, on_result: OnResult, *, is_retry: bool = False
+    ) -> None:
+        """Make `payload` durable on two stores, then submit `sample` with their receipts."""
         self._payload_bytes += len(payload)
         is_batch_ready = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
-        reveal = (operation, payload, on_result)
+        reveal = _PendingReveal(sample, payload, on_result, is_retry)
         self._reveals.add_item(reveal, is_urgent=is_batch_ready)
 
     def _get_load(self) -> float:
@@ -123,33 +133,36 @@ class IntakeQueue:
             await self._write_payloads(batch)
 
     async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
-        """Write them as one bundle. A bundle of one payload has that payload's digest."""
-        bundle = b"".join([payload for _, payload, _ in reveals])
-        digest = compute_digest(bundle) if len(reveals) > 1 else b""
-        write = self._blobs.put_blobs([bundle], digests=[digest or reveals[0][0].payload_digest])
-        upload = await self.store_calls.track_call(write)
-        offset = 0
-        for operation, payload, _ in reveals:
-            operation.receipts, operation.bundle_digest = upload.receipts, digest
-            operation.bundle_size, operation.payload_offset = len(bundle), offset
-            offset += len(payload)
-        stored: list[_PendingOperation] = [
-            (reveal[0], partial(self._finish_reveal, reveal)) for reveal in reveals
+        """Write them as one bundle, except each retry: a refused payload stays with its bundle."""
+        bundles = [[reveal] for reveal in reveals if reveal.is_retry]
+        if len(bundles) < len(reveals):
+            bundles.append([reveal for reveal in reveals if not reveal.is_retry])
+        blobs = [b"".join([reveal.payload for reveal in bundle]) for bundle in bundles]
+        digests = [
+            compute_digest(blob) if len(bundle) > 1 else bundle[0].sample.payload_digest
+            for bundle, blob in zip(bundles, blobs, strict=True)
         ]
+        upload = await self.store_calls.track_call(self._blobs.put_blobs(blobs, digests=digests))
+        stored: list[_PendingOperation] = []
+        for bundle, digest in zip(bundles, digests, strict=True):
+            samples = [reveal.sample for reveal in bundle]
+            operation = RevealBundle(upload.receipts, samples, digest if len(bundle) > 1 else b"")
+            stored.append((operation, partial(self._finish_bundle, bundle)))
         if self._is_submitting_in_order:
             await self._submit_operations(stored)
         else:
             for pending in stored:
                 self._operations.add_item(pending, is_urgent=True)
 
-    def _finish_reveal(self, reveal: _PendingReveal, result: OperationResult) -> None:
+    def _finish_bundle(self, reveals: list[_PendingReveal], result: OperationResult) -> None:
         if isinstance(result, Refusal) and result.reason is Reason.INVALID_RECEIPT:
             # A store restarted, or the receipt expired during an outage.
-            self._reveals.add_item(reveal)
+            for reveal in reveals:
+                self._reveals.add_item(reveal)
             return
-        _, payload, on_result = reveal
-        self._payload_bytes -= len(payload)
-        on_result(result)
+        for index, (_, payload, on_result, _) in enumerate(reveals):
+            self._payload_bytes -= len(payload)
+            on_result(result.refusals.get(index) if isinstance(result, BundleResult) else result)
 
     async def _submit_in_order(self, queued: list[_PendingOperation]) -> None:
         self._is_submitting_in_order = True
@@ -168,7 +181,7 @@ class IntakeQueue:
 def _split_by_payload_bytes(reveals: list[_PendingReveal]) -> Iterator[list[_PendingReveal]]:
     """Only a batch of a single payload exceeds _MAX_BYTES_PER_WRITE."""
     start_index = byte_count = 0
-    for index, (_, payload, _) in enumerate(reveals):
+    for index, (_, payload, _, _) in enumerate(reveals):
         if index > start_index and byte_count + len(payload) > _MAX_BYTES_PER_WRITE:
             yield reveals[start_index:index]
             start_index, byte_count = index, 0
@@ -187,6 +200,8 @@ def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOpe
             id_count += len(operation.held_sample_ids)
         elif isinstance(operation, ReleaseLeases):
             id_count += len(operation.release.sample_ids)
+        elif isinstance(operation, RevealBundle):
+            id_count += _IDS_PER_REVEAL * len(operation.reveals)
         elif isinstance(operation, UpdateSessions):
             id_count += _IDS_PER_EXTENSION * len(operation.extensions)
             id_count += _IDS_PER_REQUEST * len(operation.requests)

@@ -18,7 +18,7 @@ from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
-from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
+from rollex.protocol.operations import CheckCommit, OperationResult, RevealSample
 from rollex.protocol.pages import decode_page
 from rollex.protocol.payloads import PAYLOAD_FORMAT, compute_generation_digest, decode_payload
 from rollex.protocol.queries import GetPreviousWorkerId
@@ -48,8 +48,9 @@ class SubmissionHandler:
         self._worker_id = worker_id
         self._key = key
         self._on_acknowledged = on_acknowledged
-        # Durable commits that await their reveal, oldest first.
-        self._commits: dict[int, Commit] = {}
+        # Accepted commits that await their reveal, with which they are logged. Oldest first.
+        # The flag is set if it was not the lease's first.
+        self._commits: dict[int, tuple[Commit, bool]] = {}
         # (sample ID, is a reveal) of requests in progress. A retry of one shares its reply.
         self._pending: set[tuple[int, bool]] = set()
         self._archive_lock = asyncio.Lock()
@@ -60,7 +61,7 @@ class SubmissionHandler:
         key = (request.sample_id, isinstance(request, Reveal))
         # `Committed` would make the worker upload the pending reveal's payload again.
         is_revealing = (request.sample_id, True) in self._pending
-        if key in self._pending or (is_revealing and self._commits.get(key[0]) == request):
+        if key in self._pending or (is_revealing and request in self._commits.get(key[0], ())):
             return
         try:
             if len(self._pending) >= _MAX_PENDING_REQUESTS:
@@ -74,23 +75,32 @@ class SubmissionHandler:
                 self._submit_commit(request)
         except RefusedError as error:
             self._refuse(request.sample_id, Refusal(error.reason, error.detail))
-        else:
-            self._pending.add(key)
 
     def _submit_commit(self, commit: Commit) -> None:
+        """Only a lease's first commit is accepted without the ledger, so retries upload no more."""
         verify_commitment(self._key, commit.commitment, commit.signature)
+        accepted, _ = self._commits.get(commit.sample_id, (commit, False))
+        if accepted.commitment != commit.commitment:
+            raise RefusedError(
+                Reason.COMMITMENT_MISMATCH, f"sample {commit.sample_id} has another commitment"
+            )
+        is_fresh = commit.version in self._context.fresh_versions
+        if self._channel.budget.take_first_commit(commit.sample_id) and is_fresh:
+            self._accept_commit(commit, is_retry=False)
+            return
+        self._pending.add((commit.sample_id, False))
         finish = partial(self._finish_commit, commit)
         self._context.intake.submit_operation(
-            CommitSample(self._worker_id, commit),
+            CheckCommit(self._worker_id, commit),
             partial(self._resolve_result, commit, None, finish),
         )
 
     def _submit_reveal(self, reveal: Reveal) -> None:
-        commit = self._commits.get(reveal.sample_id)
-        if commit is None:
+        if reveal.sample_id not in self._commits:
             raise RefusedError(
                 Reason.NOT_COMMITTED, "this connection has no accepted commit for it"
             )
+        commit, is_retry = self._commits[reveal.sample_id]
         run = self._context.run
         digest = compute_digest(reveal.payload)
         commitment = compute_commitment(
@@ -109,13 +119,11 @@ class SubmissionHandler:
         )
         operation = RevealSample(
             self._worker_id,
-            reveal.sample_id,
-            commitment,
+            commit,
             reveal.salt,
             digest,
             len(reveal.payload),
             token_count,
-            receipts=[],
             generation_ms=reveal.generation_ms,
             segments=generation.segments,
             claimed_score=payload.score,
@@ -123,11 +131,13 @@ class SubmissionHandler:
         )
         if self._context.has_volunteer_checks:
             operation.generation_digest = compute_generation_digest(generation)
+        self._pending.add((reveal.sample_id, True))
         finish = partial(self._finish_reveal, reveal.sample_id, token_count, time.monotonic())
         self._context.intake.submit_reveal(
             operation,
             reveal.payload,
             partial(self._resolve_result, commit, digest, finish),
+            is_retry=is_retry,
         )
 
     def _resolve_result(
@@ -204,8 +214,11 @@ class SubmissionHandler:
         self._pending.remove((commit.sample_id, False))
         if refusal is not None:
             self._refuse(commit.sample_id, refusal)
-            return
-        self._commits[commit.sample_id] = commit
+        else:
+            self._accept_commit(commit, is_retry=True)
+
+    def _accept_commit(self, commit: Commit, *, is_retry: bool) -> None:
+        self._commits[commit.sample_id] = commit, is_retry
         if len(self._commits) > MAX_LEASES_PER_SESSION:
             del self._commits[next(iter(self._commits))]
         self._channel.send_message(Committed(commit.sample_id))

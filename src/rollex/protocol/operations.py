@@ -84,24 +84,22 @@ class SessionUpdates(Struct, tag=True, array_like=True, gc=False):
     unwatched_ids: list[int]
 
 
-class CommitSample(_Operation):
-    """The gateway has verified the signature."""
+class CheckCommit(_Operation):
+    """Changes nothing. It is refused if a reveal with `commit` would be, whatever its payload."""
 
     worker_id: int
     commit: Commit
 
 
-class RevealSample(_Operation):
-    """The gateway has checked that the payload and `salt` open `commitment`."""
+class RevealSample(Struct, array_like=True, omit_defaults=True, gc=False):
+    """The gateway has verified the signature of `commit`, which the payload and `salt` open."""
 
     worker_id: int
-    sample_id: int
-    commitment: Digest
+    commit: Commit
     salt: bytes
     payload_digest: Digest
     payload_size: int
     token_count: int
-    receipts: list[Receipt]
     generation_ms: int = 0
     segments: Segments = ()
     # The score in the payload. A verifier's word on it would let one host decide any reward.
@@ -110,10 +108,24 @@ class RevealSample(_Operation):
     has_old_format: bool = False
     # See `compute_generation_digest`. None unless volunteer checks are enabled.
     generation_digest: Digest | None = None
-    # The blob that `receipts` cover, unless that is the payload alone.
+
+
+class RevealBundle(_Operation):
+    """`receipts` cover one blob: the payloads of `reveals`, in order. Gives `BundleResult`.
+
+    It is refused as a whole if they are not valid.
+    """
+
+    receipts: list[Receipt]
+    reveals: list[RevealSample]
+    # Empty for a single payload, which is the blob.
     bundle_digest: bytes = b""
-    bundle_size: int = 0
-    payload_offset: int = 0
+
+
+class BundleResult(Struct, tag=True, array_like=True, gc=False):
+    """`refusals` is keyed by the index in `reveals`. Every other reveal is acknowledged."""
+
+    refusals: dict[int, Refusal]
 
 
 class ReleaseLeases(_Operation):
@@ -128,7 +140,7 @@ class DetachSession(_Operation):
 
 
 Operation = (
-    AttachSession | UpdateSessions | CommitSample | RevealSample | ReleaseLeases | DetachSession
+    AttachSession | UpdateSessions | CheckCommit | RevealBundle | ReleaseLeases | DetachSession
 )
 # None is success for an operation that gives no value.
-OperationResult = Welcome | SessionUpdates | Refusal | None
+OperationResult = Welcome | SessionUpdates | BundleResult | Refusal | None

@@ -14,7 +14,7 @@ class SampleState(IntEnum):
     """States in lifecycle order. A re-execution moves a sample back to ACKNOWLEDGED."""
 
     LEASED = 0
-    COMMITTED = 1
+    COMMITTED = 1  # only in states of 0.6.0 and earlier
     ACKNOWLEDGED = 2
     VERIFIED = 3
     CLAIMED = 4

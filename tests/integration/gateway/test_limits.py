@@ -21,6 +21,7 @@ from rollex.protocol.limits import (
 from rollex.protocol.messages import (
     SESSION_PATH,
     Commit,
+    Committed,
     Demand,
     Grant,
     Hello,
@@ -238,3 +239,20 @@ async def test_retry_is_not_answered_from_the_next_run(cluster, socket, monkeypa
     signature = sign_commitment(await attach_worker(cluster, socket), digest)
     refusal = await exchange_message(socket, Commit(1, 0, 0, 0, digest, digest, signature), Refusal)
     assert refusal.reason is Reason.UNAVAILABLE
+
+
+async def test_only_the_first_commit_of_a_lease_is_accepted_without_the_ledger(cluster, socket):
+    key = await attach_worker(cluster, socket)
+    [lease] = (await exchange_message(socket, Demand(0, 1, 0), Grant)).leases
+
+    def create_commit(commitment):
+        terms = lease.sample_id, lease.task_id, lease.seed, 0, bytes(32)
+        return Commit(*terms, commitment, sign_commitment(key, commitment))
+
+    cluster.ledger.has_quorum.clear()
+    await exchange_message(socket, create_commit(bytes(32)), Committed)
+    refusal = await exchange_message(socket, create_commit(b"1" * 32), Refusal)
+    assert refusal.reason is Reason.COMMITMENT_MISMATCH
+    cluster.ledger.has_quorum.set()
+    refusal = await exchange_message(socket, create_commit(bytes(32)), Refusal)
+    assert refusal.reason is Reason.WRONG_WEIGHTS

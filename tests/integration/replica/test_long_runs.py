@@ -18,11 +18,10 @@ from rollex.ledger.replica import archiver
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import AddBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.operations import RevealSample
 from rollex.protocol.pages import reduce_record
 from rollex.protocol.queries import GetCompaction, GetStatus
 from rollex.protocol.settings import RetentionSettings
-from tests.support.exchange import RECEIPTS, Harness
+from tests.support.exchange import Harness
 from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
 from tests.support.waiting import wait_until
 
@@ -51,10 +50,8 @@ class Run:
             sample_id = lease.sample_id
             data = b"shared" if sample_id % 100 == 0 else b"payload %d" % sample_id
             self.payloads[sample_id] = stores.blobs[compute_digest(data)] = data
-            volunteer.commit(lease)
-            commitment = harness.state.samples[sample_id].commitment
-            fields = (commitment, bytes(16), compute_digest(data), len(data), 1, RECEIPTS)
-            harness.apply_operation(RevealSample(volunteer.worker_id, sample_id, *fields))
+            fields = {"payload_digest": compute_digest(data), "payload_size": len(data)}
+            volunteer.reveal(lease, token_count=1, **fields)
         harness.verify_all()
         assert len(harness.consume()) == STEP_SAMPLE_COUNT
         harness.publish()

@@ -10,7 +10,7 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Intake, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Commit, Demand, Refusal, Reservation
-from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
+from rollex.protocol.operations import AttachSession, RevealBundle, RevealSample
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.queries import GetRun
 from rollex.protocol.roles import Role
@@ -75,22 +75,13 @@ class Worker:
         reservation = Reservation(sample_id, segments or (Segment(lease.version, 2),))
         demand = Demand(version, 0, 0, reservations=[reservation])
         terms = lease.task_id, lease.seed, lease.version, weights_hash
-        await self._submit_operations(
-            create_update(worker_id, self._session_id, demand),
-            CommitSample(worker_id, Commit(sample_id, *terms, digest, bytes(64))),
-            RevealSample(
-                worker_id,
-                sample_id,
-                digest,
-                bytes(16),
-                digest,
-                len(payload),
-                2,
-                RECEIPTS,
-                0,
-                segments,
-            ),
+        commit = Commit(sample_id, *terms, digest, bytes(64))
+        reveal = RevealSample(worker_id, commit, bytes(16), digest, len(payload), 2, 0, segments)
+        _, result = await self._submit_operations(
+            create_update(worker_id, self._session_id, demand), RevealBundle(RECEIPTS, [reveal])
         )
+        for refusal in result.refusals.values():
+            raise RefusedError(refusal.reason, refusal.detail)
 
     async def _fetch_manifest(self):
         if (view := await self._cell.ledger.query(GetRun())) is None:

@@ -8,12 +8,12 @@ import pytest
 from benchmarks import task_passing
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import decode_worker_message
-from rollex.protocol.operations import DetachSession, RevealSample
+from rollex.protocol.operations import DetachSession
 from rollex.protocol.samples import SampleState
 from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import RECEIPTS, Harness, check_invariants, hash_text
+from tests.support.exchange import Harness, check_invariants
 
 
 def lease_and_reserve(token_counts):
@@ -146,13 +146,10 @@ def test_only_an_acknowledged_sample_may_be_revealed_in_an_old_format():
     harness = Harness()
     volunteer = harness.add_volunteer()
     lease = volunteer.take_lease()
-    volunteer.commit(lease)
-    commitment = hash_text(f"commitment {lease.sample_id} ")
-    fields = volunteer.worker_id, lease.sample_id, commitment, bytes(16), bytes(32), 8, 1, RECEIPTS
     with pytest.raises(RefusedError, match=Reason.UNSUPPORTED_FORMAT):
-        harness.apply_operation(RevealSample(*fields, has_old_format=True))
+        volunteer.reveal(lease, has_old_format=True)
     volunteer.reveal(lease)
-    harness.apply_operation(RevealSample(*fields, has_old_format=True))
+    volunteer.reveal(lease, has_old_format=True)
 
 
 @pytest.mark.parametrize(

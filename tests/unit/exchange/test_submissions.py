@@ -8,6 +8,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.operations import DetachSession
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants, hash_text
 
 
@@ -28,6 +29,8 @@ def test_commit_that_differs_from_its_lease_is_refused_without_effect(changes, r
     before = harness.exchange.encode_snapshot()
     with pytest.raises(RefusedError, match=reason):
         volunteer.commit(lease, **changes)
+    with pytest.raises(RefusedError, match=reason):
+        volunteer.reveal(lease, commit=volunteer.create_commit(lease, **changes))
     assert harness.exchange.encode_snapshot() == before
 
 
@@ -38,16 +41,67 @@ def test_lease_of_another_worker_is_refused():
         harness.add_volunteer().commit(lease)
 
 
-def test_reveal_must_follow_and_open_the_first_commitment():
+def test_first_acknowledged_reveal_fixes_the_commitment():
     harness = Harness()
     volunteer = harness.add_volunteer()
     lease = volunteer.take_lease()
-    with pytest.raises(RefusedError, match=Reason.NOT_COMMITTED):
-        volunteer.reveal(lease)
-    volunteer.commit(lease)
+    volunteer.commit(lease, "other content")
+    volunteer.reveal(lease)
+    before = harness.exchange.encode_snapshot()
     for request in (volunteer.commit, volunteer.reveal):
+        request(lease)
         with pytest.raises(RefusedError, match=Reason.COMMITMENT_MISMATCH):
             request(lease, "other content")
+    assert harness.exchange.encode_snapshot() == before
+
+
+def test_second_commitment_changes_no_audit_draw():
+    def list_audited_ids(contents):
+        harness = Harness(
+            verification=VerificationSettings(
+                min_audit_rate=0.5, max_audit_rate=0.5, probation_count=0
+            )
+        )
+        volunteer = harness.add_volunteer()
+        for lease in volunteer.request_grant(40).leases:
+            harness.reveal_bundle([volunteer.create_reveal(lease, each) for each in contents])
+        return [*harness.verification.audits]
+
+    audited_ids = list_audited_ids(["first"])
+    assert audited_ids
+    assert list_audited_ids(["first", "second"]) == list_audited_ids(["second"]) == audited_ids
+
+
+def test_each_reveal_of_a_bundle_has_its_own_result_and_range():
+    harness = Harness()
+    first, second = harness.add_volunteer(), harness.add_volunteer()
+    lost = first.take_lease()
+    harness.apply_operation(DetachSession(first.worker_id, first.session_id))
+    harness.skip_reissue_wait()
+    reissued, other = second.take_lease(), second.take_lease()
+    assert reissued.task_id == lost.task_id
+    refusals = harness.reveal_bundle(
+        [
+            first.create_reveal(other),
+            first.create_reveal(lost),
+            second.create_reveal(reissued),
+            second.create_reveal(other),
+            second.create_reveal(other),
+            second.create_reveal(other, "other content"),
+        ]
+    )
+    assert {index: refusal.reason for index, refusal in refusals.items()} == {
+        0: Reason.UNKNOWN_LEASE,
+        2: Reason.DUPLICATE,
+        5: Reason.COMMITMENT_MISMATCH,
+    }
+    samples = harness.take_checks().rescores
+    assert [(s.sample_id, s.payload_offset) for s in samples] == [
+        (lost.sample_id, 800),
+        (other.sample_id, 2400),
+    ]
+    assert harness.state.blobs.find_size(samples[0].bundle_digest) == 4800
+    check_invariants(harness.state)
 
 
 def test_reveal_needs_two_current_receipts():

@@ -4,10 +4,12 @@ import asyncio
 from types import SimpleNamespace
 
 from rollex.gateway.intake import IntakeQueue
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason
-from rollex.protocol.messages import Refusal
-from rollex.protocol.operations import DetachSession, RevealSample
+from rollex.protocol.messages import Commit, Refusal
+from rollex.protocol.operations import BundleResult, DetachSession, RevealBundle, RevealSample
 
+COMMIT = Commit(7, 0, 0, 0, bytes(32), bytes(32), bytes(64))
 TIMEOUT_S = 5.0
 # Far longer than the intervals between commands.
 QUIET_PERIOD_S = 0.2
@@ -32,7 +34,7 @@ async def test_only_reveals_overtake_an_unanswered_command():
     ledger, results = ManualLedger(), asyncio.Queue()
     intake = IntakeQueue(ledger, SimpleNamespace(put_blobs=put_blobs))
     first, second = DetachSession(1, 1), DetachSession(1, 2)
-    reveal = RevealSample(2, 7, bytes(32), b"salt", bytes(32), 4, 1, [])
+    reveal = RevealSample(2, COMMIT, b"salt", bytes(32), 4, 1)
     task = asyncio.create_task(intake.run())
     try:
         async with asyncio.timeout(TIMEOUT_S):
@@ -43,11 +45,11 @@ async def test_only_reveals_overtake_an_unanswered_command():
             intake.submit_operation(second, results.put_nowait)
             intake.submit_reveal(reveal, b"data", results.put_nowait)
             operations, is_reveal_answered = await ledger.calls.get()
-            assert operations == [reveal]
+            assert operations == [RevealBundle([], [reveal])]
 
             intake.submit_reveal(reveal, b"data", results.put_nowait)
             operations, _ = await ledger.calls.get()
-            assert operations == [reveal]
+            assert operations == [RevealBundle([], [reveal])]
 
             await asyncio.sleep(QUIET_PERIOD_S)
             is_reveal_answered.set()
@@ -60,6 +62,23 @@ async def test_only_reveals_overtake_an_unanswered_command():
             assert operations == [second]
     finally:
         task.cancel()
+
+
+async def test_retry_shares_no_bundle():
+    ledger = ManualLedger()
+    intake = IntakeQueue(ledger, SimpleNamespace(put_blobs=put_blobs))
+    reveals = [RevealSample(index, COMMIT, b"salt", bytes(32), 4, 1) for index in range(3)]
+    for reveal in reveals:
+        intake.submit_reveal(reveal, b"data", lambda _: None, is_retry=reveal is reveals[1])
+    task = asyncio.create_task(intake.run())
+    try:
+        operations, _ = await ledger.calls.get()
+    finally:
+        task.cancel()
+    assert operations == [
+        RevealBundle([], reveals[1:2]),
+        RevealBundle([], reveals[::2], compute_digest(b"datadata")),
+    ]
 
 
 class SlowLink:
@@ -80,8 +99,10 @@ class SlowLink:
 
     async def submit(self, command):
         return [
-            None if reveal.receipts[0] >= self.sent_bytes else Refusal(Reason.INVALID_RECEIPT, "")
-            for reveal in command.operations
+            BundleResult({})
+            if bundle.receipts[0] >= self.sent_bytes
+            else Refusal(Reason.INVALID_RECEIPT, "")
+            for bundle in command.operations
         ]
 
 
@@ -90,8 +111,8 @@ async def test_backlog_drains_over_a_slow_link_without_expired_receipts():
     intake = IntakeQueue(link, link)
     # While a command is unanswered, each write submits its own at once. No timer is then involved.
     intake._is_submitting_in_order = True
-    for sample_id in range(count):
-        reveal = RevealSample(2, sample_id, bytes(32), b"salt", bytes(32), len(payload), 1, [])
+    for _ in range(count):
+        reveal = RevealSample(2, COMMIT, b"salt", bytes(32), len(payload), 1)
         intake.submit_reveal(reveal, payload, results.put_nowait)
     task = asyncio.create_task(intake.run())
     try:

@@ -15,11 +15,12 @@ from rollex.protocol.manifests import Artifact, StoredFile
 from rollex.protocol.messages import Commit, Grant, Refusal, Welcome
 from rollex.protocol.operations import (
     AttachSession,
-    CommitSample,
+    BundleResult,
     Extension,
     LeaseRequest,
     Operation,
     OperationResult,
+    RevealBundle,
     RevealSample,
     SessionUpdates,
     UpdateSessions,
@@ -123,21 +124,10 @@ class InProcessLedger:
         commit = Commit(
             lease.sample_id, lease.task_id, lease.seed, lease.version, weights_hash, digest, b""
         )
-        if self._apply_operation(CommitSample(worker_id, commit)) is None:
-            size = len(payload)
-            self._apply_operation(
-                RevealSample(
-                    worker_id,
-                    lease.sample_id,
-                    digest,
-                    b"",
-                    digest,
-                    size,
-                    token_count,
-                    _RECEIPTS,
-                    segments=segments,
-                )
-            )
+        reveal = RevealSample(
+            worker_id, commit, b"", digest, len(payload), token_count, 0, segments
+        )
+        self._apply_operation(RevealBundle(_RECEIPTS, [reveal]))
 
     def take_rescores(self) -> list[Sample]:
         return self.take_checks(MAX_SAMPLES_PER_COMMAND, 0).rescores
@@ -207,8 +197,9 @@ class InProcessLedger:
 
     def _apply_operation(self, operation: Operation) -> OperationResult:
         [result] = self._apply(commands.Intake([operation]))
-        if isinstance(result, Refusal) and result.reason not in _EXPECTED_REFUSALS:
-            raise RefusedError(result.reason, result.detail)
+        refusal = result.refusals.get(0) if isinstance(result, BundleResult) else result
+        if isinstance(refusal, Refusal) and refusal.reason not in _EXPECTED_REFUSALS:
+            raise RefusedError(refusal.reason, refusal.detail)
         return result
 
 

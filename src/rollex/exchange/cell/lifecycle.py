@@ -10,7 +10,6 @@ from rollex.protocol.samples import Sample, SampleState, get_page_index
 from rollex.protocol.seeds import KEY_BYTES
 
 LEASED = SampleState.LEASED
-COMMITTED = SampleState.COMMITTED
 ACKNOWLEDGED = SampleState.ACKNOWLEDGED
 VERIFIED = SampleState.VERIFIED
 CLAIMED = SampleState.CLAIMED
@@ -22,7 +21,7 @@ EXPIRED = SampleState.EXPIRED
 EXCLUDED = SampleState.EXCLUDED
 EVALUATED = SampleState.EVALUATED
 # The interpreter specializes a list index only if it is a plain `int`.
-_LEASED_INDEX, _COMMITTED_INDEX, _ACKNOWLEDGED_INDEX = map(int, (LEASED, COMMITTED, ACKNOWLEDGED))
+_LEASED_INDEX, _ACKNOWLEDGED_INDEX = int(LEASED), int(ACKNOWLEDGED)
 
 # Some members of a group.
 GroupPart = tuple[Group, list[Sample]]
@@ -31,7 +30,7 @@ _DISCARDED = {REJECTED, EXPIRED, EXCLUDED}
 # The transitions that lead toward CONSUMED are far more frequent, and have their own functions.
 _TRANSITIONS = {
     LEASED: {ABANDONED},
-    COMMITTED: {ABANDONED},
+    SampleState.COMMITTED: {ABANDONED},
     ACKNOWLEDGED: {DUPLICATE, EVALUATED, *_DISCARDED},
     VERIFIED: {ACKNOWLEDGED, *_DISCARDED},
     CLAIMED: {ACKNOWLEDGED, *_DISCARDED},
@@ -93,16 +92,9 @@ def set_sample_state(state: CellState, sample: Sample, target: SampleState) -> N
         release_sample(state, sample)
 
 
-def mark_committed(state: CellState, sample: Sample) -> None:
-    """Move `sample` from LEASED to COMMITTED."""
-    state.state_counts[_LEASED_INDEX] -= 1
-    state.state_counts[_COMMITTED_INDEX] += 1
-    sample.state = COMMITTED
-
-
 def mark_acknowledged(state: CellState, sample: Sample) -> None:
-    """Move `sample` from COMMITTED to ACKNOWLEDGED."""
-    state.state_counts[_COMMITTED_INDEX] -= 1
+    """Move `sample` from LEASED to ACKNOWLEDGED."""
+    state.state_counts[_LEASED_INDEX] -= 1
     state.state_counts[_ACKNOWLEDGED_INDEX] += 1
     sample.state, sample.reservations = ACKNOWLEDGED, ()
 

@@ -1,12 +1,11 @@
 """A client's call between its arrival and the reply."""
 
 from dataclasses import dataclass
-from operator import countOf
 from typing import Protocol
 
 from rollex.protocol.commands import Intake
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.operations import RevealSample
+from rollex.protocol.operations import RevealBundle
 
 
 class Responder(Protocol):
@@ -30,4 +29,4 @@ class Call:
 
 def count_reveals(message: object) -> int:
     operations = message.operations if isinstance(message, Intake) else []
-    return countOf(map(type, operations), RevealSample)
+    return sum(len(each.reveals) for each in operations if type(each) is RevealBundle)

@@ -1,6 +1,6 @@
 """A cell's share of `disk_limit_mb`: what is free for leases, and what a checkpoint would free."""
 
-from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, COMMITTED, CONSUMED, LEASED
+from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CONSUMED, LEASED
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import CellDiskUse
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
@@ -129,6 +129,4 @@ def _count_pending_tasks(state: CellState) -> int:
     """Their payloads arrive whether or not more groups open, also if a task is leased again."""
     counts = state.state_counts
     stored_count = sum(counts[ACKNOWLEDGED:CONSUMED])
-    return max(
-        counts[LEASED] + counts[COMMITTED], state.scheduling.unfinished_task_count - stored_count
-    )
+    return max(counts[LEASED], state.scheduling.unfinished_task_count - stored_count)
