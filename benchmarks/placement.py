@@ -54,7 +54,7 @@ def simulate_run(arguments):
                 with contextlib.suppress(RefusedError):
                     volunteer.submit_segments(lease, counts)
             event = (now + 1, index, None, None)
-            for lease in volunteer.request_grant(1).leases:
+            for lease in volunteer.request_grant(1, token_count=1).leases:
                 length = draw_length(lease, arguments.median_tokens)
                 stale_s = (lease.version + arguments.max_context_lag + 1) * STEP_S + 0.01
                 end_s = min(now + length / speed, stale_s)
