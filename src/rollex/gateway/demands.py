@@ -242,7 +242,8 @@ class DemandTracker:
             request.starts_watch = not is_watched
             if demand.slot_count != self._slot_count:
                 request.slot_count = self._slot_count = demand.slot_count
-        if request is not None or reservations:
+        # A worker takes a grant as proof that the ledger answers.
+        if request is not None or reservations or not updater.is_ledger_reachable:
             self._submit_request(request, reservations, is_reply=True)
         else:
             self._send_grant(Grant([], [], None, demand.version), is_turn=False, is_reply=True)

@@ -77,6 +77,10 @@ class SessionUpdater:
     def is_shedding_leases(self) -> bool:
         return self._intake.is_shedding_leases
 
+    @property
+    def is_ledger_reachable(self) -> bool:
+        return self._intake.is_ledger_reachable
+
     async def run(self) -> None:
         while True:
             await asyncio.sleep(GATEWAY_RENEWAL_INTERVAL_S)
@@ -111,7 +115,7 @@ class SessionUpdater:
         retry_rate = _RETRIES_PER_SECOND + _RETRIES_PER_SUCCESS * success_rate
         self.retry_interval_s, self.served_retry_count = waiting_count // retry_rate, 0
         # During an outage, renewals would only fill the queue.
-        if sessions and (not self._unanswered_count or self._intake.is_ledger_reachable):
+        if sessions and (not self._unanswered_count or self.is_ledger_reachable):
             counts = Counter([each.version for each in sessions])
             self._open_operation().version_counts = {
                 version: count for version, count in counts.items() if version is not None

@@ -68,10 +68,12 @@ def disclose_keys(task_seed: int, noise_key: bytes, token_count: int) -> bytes:
     if token_count == ALL_POSITIONS:
         return noise_key
     prefix = _PURPOSE + task_seed.to_bytes(8, "little")
-    disclosed, key = b"", noise_key
+    disclosed, key, hasher = b"", noise_key, blake3()
     for shift in _CHILD_SHIFTS:
         digit = (token_count >> shift) % _CHILD_COUNT
-        children = blake3(prefix + key).digest(KEY_BYTES * (digit + 1))
+        hasher.reset()
+        hasher.update(prefix + key)
+        children = hasher.digest(KEY_BYTES * (digit + 1))
         disclosed, key = disclosed + children[:-KEY_BYTES], children[-KEY_BYTES:]
     return disclosed
 

@@ -118,7 +118,7 @@ class GatewayPolicy:
         return is_redirected
 
     def handle_grant(self, now: float) -> None:
-        """Call when the ledger has answered a heartbeat."""
+        """Call for each grant. A gateway sends none while its ledger calls go unanswered."""
         self._granted_at, self._failing_since = now, math.inf
         self._short_backoff.reset()
         self._long_backoff.reset()

@@ -104,6 +104,18 @@ def test_old_connection_cannot_end_a_session_that_has_moved(old_event, is_same_p
     assert not new.has_session
 
 
+def test_heartbeat_is_not_answered_while_the_ledger_is_unreachable():
+    _, updater, connection = create_gateway()
+    updater.is_paused, updater.is_ledger_reachable = True, False
+    for _ in range(3):
+        connection.send_demand()
+        updater.renew_sessions()
+    assert (len(connection.grants), len(updater.queued)) == (1, 1)
+    updater.is_paused, updater.is_ledger_reachable = False, True
+    updater.apply_operations()
+    assert len(connection.grants) > 1
+
+
 def test_gateway_that_returns_after_the_timeout_tells_its_workers_to_reconnect():
     harness, updater, connection = create_gateway()
     run_seconds(harness, 39, [], [connection])
