@@ -62,6 +62,9 @@ CPU seconds for 474 MB, with host tensors in place of the device's and without t
 
 The upload has four threads and the delta one, so the store attaches deltas only up to 1/256 of the model, which is the second column.
 
+In one run of a real cluster with a tiny model, the engines also kept such host tensors and compared them with the shared buffer after every change. All were equal.
+The worker took 15 of 18 versions by delta, and the verifier 44 of 68.
+
 Unlike an upload, a delta keeps a bit that has flipped on the device, and the engine takes its reference for hardware faults after each change.
 So the backend first compares the sum of the device's words with that after the last change, and uploads if they differ.
 

@@ -274,7 +274,7 @@ class WeightStore:
             is_checked = not self.defers_hashes or base_version == self._restored_version
             is_checked |= artifact.version >= manifest.min_context_version
             weights = await self._apply_delta(artifact, base, delta, is_checked)
-            if self.updates_in_place and delta.keeps_layout(base.buffer):
+            if isinstance(weights.buffer, SharedBuffer) and delta.keeps_layout(base.buffer):
                 weights = attach_delta(weights, base, download.buffer)
         self.add_version(weights)
         if saved is not None:

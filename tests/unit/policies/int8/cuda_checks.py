@@ -15,8 +15,11 @@ from rollex.policies.int8.cuda.backend import CudaBackend
 from rollex.policies.int8.cuda.tiling import Hardware
 from rollex.policies.int8.reference import ReferenceBackend
 from rollex.policies.int8.sampling import create_draws, sample_tokens
+from rollex.policies.int8.tensors import view_tensors
 from rollex.protocol.errors import ConfigError
+from rollex.protocol.manifests import AppliedDelta, Weights
 from rollex.protocol.run import SamplingParameters
+from rollex.weights.format.delta import encode_delta
 from tests.unit.policies.int8.backend_checks import ARCHITECTURES, create_weights
 
 PAGE_COUNT = 8
@@ -78,6 +81,24 @@ def check_long_context():
     )
     with mock.patch.multiple(workspace, MAX_ROW_COUNT=64, MAX_OUTPUT_COUNT=4):
         compare_steps(architecture, steps)
+
+
+def check_delta():
+    """The second version reaches the device only through its delta."""
+    architecture = replace(ARCHITECTURES["biases"], layer_count=1)
+    base = create_weights(architecture, 0)
+    target = Weights(1, b"1", bytearray(base.buffer))
+    for values in view_tensors(architecture, target.buffer).values():
+        values.reshape(-1)[5::1999] *= -1 if values.ndim == 2 else 0.5
+    delta = b"".join(encode_delta(base.buffer, target.buffer))
+    deltas = (AppliedDelta(frozenset((base.weights_hash, b"1")), delta),)
+    backend, reference = create_backend(architecture), ReferenceBackend(architecture, PAGE_COUNT)
+    backend.load_weights(base)
+    with mock.patch.object(backend._weights, "_upload_bytes", side_effect=AssertionError):
+        backend.load_weights(replace(target, deltas=deltas))
+    reference.load_weights(target)
+    step = create_step([create_chunk(0, 2, [1], 1)])
+    assert backend.compute_logits(step).tobytes() == reference.compute_logits(step).tobytes()
 
 
 def check_sampler():

@@ -61,6 +61,10 @@ def test_logits_equal_the_reference_across_pages_and_passes(run_check):
     run_check(cuda_checks.check_long_context)
 
 
+def test_logits_equal_the_reference_after_a_delta(run_check):
+    run_check(cuda_checks.check_delta)
+
+
 def test_samples_equal_the_reference(run_check):
     run_check(cuda_checks.check_sampler)
 
