@@ -1,0 +1,43 @@
+# A trainer that is not bit-exact, and a checkpoint that takes 20 s
+
+## Problem
+
+In 0.6.0 a checkpoint had to commit with its version, or the steps since the last one had to replay to the same hashes. A GPU trainer can do neither cheaply.
+One that checkpointed every fourth step was killed at version 6, and then failed at every restart. Checkpointing a 1.5B model with Adam at every version writes about 20 GB first:
+by calculation, 20 s of that on top of a 30 s step is a step rate of 0.6. Status said only that the learner "is down or busy".
+
+## How a checkpoint finishes late
+
+| Option | Verdict |
+|---|---|
+| A public `add_checkpoint(version, checkpoint)` | The trainer would have to order its calls. The ledger ignores a checkpoint that is older than the latest, and so would never release its file. Not built |
+| A future in `TrainerState` | The write starts before the publication, so a refused version leaves a file. Nothing bounds the pending copies of the state. Not built |
+| **A function in `TrainerState`** | The client starts it after the publication and runs one at a time. Under `disk_limit_mb` it can run the function first, with no code in the trainer. It is never called for a version that is dropped |
+
+`rollex bench run benchmarks/workloads/smoke.toml` with 30 workers, 30 s steps, a checkpoint at every version and a kill of the learner at 312 s. The checkpoint sleeps, so
+the figure leaves out copying the state and the write's use of the disk. One run each, side by side on three busy cores:
+
+| `learner.checkpoint_duration_s` | Step rate | Violations |
+|---|---|---|
+| 0, committed with its version | 0.9977 | 0 |
+| 20 | 0.9978 | 0 |
+
+A checkpoint is now being written for most of the run, so most crashes would leave a partial file of 20 GB. A file that the ledger does not list cannot simply be deleted,
+because a restored ledger does not know of later backups. But no ledger can name an *unfinished* one. So each has a locked marker file, and the next writer deletes those whose lock is free.
+Some shared file systems lock only per machine. The deleter therefore renames the marker first, and a writer that finds its marker gone fails instead of publishing.
+
+TRL saves from the live model, so it gets `checkpoint_every_steps` instead.
+
+## Replay without the comparison
+
+`run.allow_inexact_replay` is a run setting and not an argument of `open_session`, so that an operator can free a stuck run without changing the trainer, and the ledger can allow another number of ranks.
+
+It is off by default. The comparison is the only check that a checkpoint holds the whole state: one that lacks the optimizer's moments would otherwise train on silently.
+
+A checkpoint of a version that was recomputed differently is dropped. Committing it would shorten a second replay, but `run new --from-version`, `weights export` and `confirm_weights`
+all rely on a checkpoint having its version's published weights.
+
+## The last error
+
+It is in the root, so it needs no admin port on the trainer. Only a step's first report is kept, because the other ranks then fail in their collectives.
+An exception can quote a URL with a token, and the dashboard can be public, so the dashboard and the stall's cause say only that the learner has failed.
