@@ -176,7 +176,11 @@ def main():
     try:
         windows.install_python()
         requirement = f"rollex @ {build_wheel(directory, get_release())}"
-        windows.run_program("pipx", "install", "--force", requirement)
+        if windows.rollex_path.exists():
+            pip_arguments = ("install", "--force-reinstall", "--no-deps", requirement)
+            windows.run_program("pipx", "runpip", "rollex", *pip_arguments)
+        else:
+            windows.run_program("pipx", "install", requirement)
         with check.start_cluster(arguments.model) as invite:
             check.check_controls(*check.check_training(invite))
             check.check_autostart_and_upgrade()

@@ -28,7 +28,7 @@ class Windows:
             "WINEPREFIX": str(directory / "prefix"),
             "WINEDEBUG": "-all",
             # NumPy needs functions that Wine's C runtime lacks. The others would open dialogs.
-            "WINEDLLOVERRIDES": "ucrtbase=n,b;mscoree=;mshtml=",
+            "WINEDLLOVERRIDES": "ucrtbase=n,b;mscoree=;mshtml=;winedbg.exe=",
             "WINEPATH": ";".join(convert_path(directory / p) for p in ("python", "python/Scripts")),
             "PIPX_HOME": convert_path(directory / "pipx"),
             "PIPX_BIN_DIR": convert_path(directory / "bin"),
@@ -47,6 +47,8 @@ class Windows:
         subprocess.run(["rm", "-rf", root / "lib"], check=True)
         # Wine's WMI makes `platform` crash, which works without it.
         (root / "DLLs" / "_wmi.pyd").unlink(missing_ok=True)
+        # Wine lacks this function, and `shutil` works without it.
+        (root / "Lib/site-packages/wine.pth").write_text("import _winapi; del _winapi.CopyFile2\n")
         self.run_program("winecfg", "-v", "win10")
         system_directory = self.directory / "prefix/drive_c/windows/system32"
         if not (library_path := system_directory / "bcryptprimitives.dll").exists():
