@@ -105,6 +105,7 @@ def run_operator(cluster: Cluster) -> Process:
             yield from submit_command(commands.ImportAccounts([account]))
             yield from submit_command(commands.RevokeInvite(account.invite_id))
             yield from submit_command(commands.ResumeInvites([account.invite_id]))
+            yield from submit_command(commands.SetReleases("1", "https://example.org/a.whl"))
             yield from submit_command(commands.FenceCommands())
             yield from submit_command(commands.DrainChecks(500))
             # With two hosts left, a ban still needs two votes.

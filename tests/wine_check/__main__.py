@@ -18,16 +18,8 @@ ROLLEX_COMMAND = (sys.executable, "-m", "rollex")
 LATER_RELEASE = "99.0.0"
 VERSION_COUNT = 3
 RUN_KEY = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Run"
-# Gives the worker a console of its own, prints its process ID, and exits with its code.
-CONSOLE_SCRIPT = """\
-import subprocess, sys
-log = open(sys.argv[1], "ab")
-worker = subprocess.Popen(
-    sys.argv[2:], stdout=log, stderr=log, creationflags=subprocess.CREATE_NO_WINDOW
-)
-print(worker.pid, flush=True)
-sys.exit(worker.wait())
-"""
+# The launcher rollex.exe hides the worker's process ID.
+WORKER_SCRIPT = "import os, rollex.cli.main as cli; print(os.getpid(), flush=True); cli.main()"
 
 
 def wait_until(description, condition, timeout_s=900):
@@ -101,12 +93,11 @@ class Check:
         return json.loads(path.read_text())["status"] if path.exists() else {}
 
     def check_training(self, invite):
-        """Return the worker's launcher, and its process ID on Windows."""
-        pid_path = self.directory / "worker.pid"
+        """Return the process, and the worker's process ID on Windows."""
+        python_path = self.windows.rollex_path.with_name("python.exe")
         process = self.windows.start_program(
-            pid_path,
-            *(self.windows.python_path, "-c", CONSOLE_SCRIPT, convert_path(self.log_path)),
-            *(convert_path(self.windows.rollex_path), "worker", self.directory_flag),
+            self.log_path,
+            *(python_path, "-c", WORKER_SCRIPT, "worker", self.directory_flag),
             *(f"--invite={invite}", "--cores=2", "--dedicated", "--serve-weights"),
         )
 
@@ -116,7 +107,7 @@ class Check:
 
         wait_until(f"the worker has version {VERSION_COUNT}", has_trained)
         print(self.run_volunteer("worker", "status"), self.run_volunteer("doctor"), sep="")
-        return process, int(pid_path.read_text().split()[-1])
+        return process, int(re.search(r"^\d+$", self.log_path.read_text(), re.MULTILINE)[0])
 
     def check_controls(self, process, pid):
         self.run_volunteer("worker", "set", "--cores=1", "--batch-size=4")
@@ -134,7 +125,7 @@ class Check:
         script_path = Path(__file__).with_name("console.py")
         self.windows.run_program(self.windows.python_path, convert_path(script_path), pid)
         assert process.wait(60) == 0, self.log_path.read_text()
-        assert not self.get_machine()["is_online"], "Ctrl-Break left the session open"
+        assert not self.get_machine()["is_online"], "CTRL_CLOSE_EVENT left the session open"
 
     def check_autostart_and_upgrade(self):
         self.run_volunteer("worker", "autostart")

@@ -81,4 +81,7 @@ def describe_connection_error(error: Exception) -> str:
 
 
 def _describe_os_error(error: aiohttp.ClientConnectorError) -> str:
+    if winerror := getattr(error.os_error, "winerror", None):
+        # Windows maps most socket errors to EINVAL.
+        return f"{error.os_error.strerror}, Windows error {winerror}"
     return os.strerror(error.errno) if error.errno else str(error.os_error)
