@@ -183,6 +183,12 @@ def decode_accepted_payload(data: bytes) -> Payload:
     return Payload(generation, encoded.score, True, encoded.format)
 
 
+def decode_claim(data: bytes) -> tuple[float | None, bool]:
+    """Return only `score` and `is_score_reproducible` of an accepted payload."""
+    score = decode_message(_decoder, data).score
+    return (score[0], False) if isinstance(score, tuple) else (score, True)
+
+
 def _decode_observations(data: bytes, token_count: int) -> tuple[Observation, ...]:
     pairs = decode_message(_observations_decoder, data)
     bounds = [0, *(position for position, _ in pairs), token_count]

@@ -10,7 +10,7 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.samples import read_samples
 from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
 from rollex.protocol.limits import SCORE_TOLERANCE
-from rollex.protocol.payloads import decode_accepted_payload
+from rollex.protocol.payloads import decode_claim
 from rollex.protocol.samples import Sample
 from rollex.verifier.leases import Leases
 from rollex.verifier.self_test import ErrorTest, SelfTest
@@ -56,6 +56,7 @@ class Rescorer:
                 elif self.error_test.has_only_errors:
                     self.error_test.check_initial_error(errors[-1], duration_s)
                 verdicts = await self._confirm_scores(samples, payloads, verdicts)
+        self._slots.record_batch_time(len(samples), duration_s)
         if len(samples) == 1:
             is_slow = self._slots.record_scoring_time(samples[0].worker_id, duration_s)
             verdicts[0].needs_audit = is_slow
@@ -69,7 +70,7 @@ class Rescorer:
             is_scored = verdict.outcome in (Outcome.PASS, Outcome.FAIL)
             if not is_scored or verdict.certainty is Certainty.SUBJECTIVE:
                 continue
-            if (claim := decode_accepted_payload(payloads[index]).score) is None:
+            if (claim := decode_claim(payloads[index])[0]) is None:
                 has_unclaimed_score = True
             elif abs(claim - verdict.reward) > SCORE_TOLERANCE:
                 disputed_indexes.append(index)

@@ -61,9 +61,6 @@ _TAKES_PER_TRIAL_RESCORE = 2
 # Reports are small, so with one at a time the ledger's latency would bound the rate of verdicts.
 _MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
 
-# A sample and its payload.
-_Item = tuple[Sample, bytes]
-
 
 @dataclass(frozen=True)
 class VerifierOptions:
@@ -245,27 +242,32 @@ class _Verifier:
         for read_payloads in (partial(read_live_payloads, is_local=True), read_check_payloads):
             payloads = await read_payloads(self._ledger, self._blobs, samples)
             pairs = list(zip(samples, payloads, strict=True))
-            self._start_calls(checks, is_audit, [(s, p) for s, p in pairs if p is not None])
+            read_samples = [sample for sample, payload in pairs if payload is not None]
+            start_calls = self._start_audits if is_audit else self._start_rescores
+            start_calls(checks, read_samples, [each for each in payloads if each is not None])
             if not (samples := [sample for sample, payload in pairs if payload is None]):
                 return
         for sample in samples:
             self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
 
-    def _start_calls(self, checks: Checks, is_audit: bool, items: list[_Item]) -> None:
+    def _start_rescores(self, checks: Checks, samples: list[Sample], payloads: list[bytes]) -> None:
+        assert self._rescore_slots is not None
+        for part in self._rescore_slots.split_rescores(samples):
+            batch = CheckBatch(checks, samples[part], payloads[part])
+            self._tasks.create_task(self._run_checks(False, batch))
+
+    def _start_audits(self, checks: Checks, samples: list[Sample], payloads: list[bytes]) -> None:
         """Audits join a batch that still waits for a slot, so a busy policy gets full batches."""
-        runner, rescores = self._runners[is_audit], None
+        runner = self._runners.audit
         assert runner is not None
-        for sample, payload in items:
+        for sample, payload in zip(samples, payloads, strict=True):
             key = sample.version, checks.weights_hashes.get(sample.version)
-            is_batched_audit = is_audit and not sample.segments
-            batch = self._audit_batches.get(key) if is_batched_audit else rescores
+            batch = None if sample.segments else self._audit_batches.get(key)
             if batch is None or batch.has_started or len(batch.samples) >= runner.batch_size:
                 batch = CheckBatch(checks, [], [])
-                self._tasks.create_task(self._run_checks(is_audit, batch))
-                if is_batched_audit:
+                self._tasks.create_task(self._run_checks(True, batch))
+                if not sample.segments:
                     self._audit_batches[key] = batch
-                elif not is_audit:
-                    rescores = batch
             batch.samples.append(sample)
             batch.payloads.append(payload)
 

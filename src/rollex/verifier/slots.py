@@ -6,11 +6,15 @@ A completion decides how long its scoring takes: a program can sleep until the s
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from weakref import WeakValueDictionary
 
 from rollex.protocol.samples import Sample
 
+# A batch of rescores is sized for this time, which amortizes its call to the scorer's process.
+_TARGET_BATCH_S = 0.05
+_MAX_BATCH_SIZE = 128
+_MEAN_SMOOTHING = 1 / 8
 # A batch that takes longer is cancelled, and samples are then scored one by one for a while.
 BATCH_TIMEOUT_S = 2.0
 _UNBATCHED_S = 600.0
@@ -25,7 +29,7 @@ class SplitBatchError(Exception):
 
 
 class VerifierSlots:
-    """The slots of one pool, each of which runs up to `batch_size` checks at once."""
+    """The slots of one pool, each of which runs up to `batch_size` audits at once."""
 
     def __init__(self, slot_count: int, batch_size: int = 1) -> None:
         self.slot_count = slot_count
@@ -40,12 +44,34 @@ class VerifierSlots:
         self._slots_per_worker = (slot_count + 1) // 2
         self._worker_semaphores: WeakValueDictionary[int, asyncio.Semaphore] = WeakValueDictionary()
         self._unbatched_until = 0.0
+        # It starts at the value that gives `batch_size`.
+        self._mean_scoring_s = _TARGET_BATCH_S / (batch_size + 0.5)
         self._median_scoring_s = MIN_SLOW_SCORING_S / _SLOW_SCORING_FACTOR
 
     @property
     def is_scoring_slow(self) -> bool:
         """Whether most samples are, as those of an environment that runs tests."""
         return self._median_scoring_s > MIN_SLOW_SCORING_S
+
+    def split_rescores(self, samples: list[Sample]) -> Iterator[slice]:
+        """Divide `samples` into batches. Each sample of a slow worker is scored alone."""
+        size = min(int(_TARGET_BATCH_S / self._mean_scoring_s), _MAX_BATCH_SIZE)
+        if time.monotonic() < self._unbatched_until:
+            size = 1
+        start, slow_ids = 0, self.slow_worker_ids
+        for index, sample in enumerate(samples):
+            if index > start and (
+                index - start >= size
+                or sample.worker_id in slow_ids
+                or samples[start].worker_id in slow_ids
+            ):
+                yield slice(start, index)
+                start = index
+        if samples:
+            yield slice(start, None)
+
+    def record_batch_time(self, sample_count: int, duration_s: float) -> None:
+        self._mean_scoring_s += _MEAN_SMOOTHING * (duration_s / sample_count - self._mean_scoring_s)
 
     def record_scoring_time(self, worker_id: int, duration_s: float) -> bool:
         """Note the time of a sample that was scored alone, and return whether it was slow."""

@@ -10,7 +10,7 @@ from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
-from rollex.protocol.payloads import decode_accepted_payload
+from rollex.protocol.payloads import decode_accepted_payload, decode_claim
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 from rollex.protocol.scores import encode_components
@@ -148,14 +148,12 @@ def _create_score_verdict(sample: Sample, payload: bytes, score: Score | Failure
         verdict.certainty = Certainty.SUBJECTIVE
     elif not score.is_exact:
         verdict.certainty = Certainty.VARIABLE
-    elif (claim := decode_accepted_payload(payload)).score is not None and (
-        claim.is_score_reproducible
-        and claim.score - score.value > SCORE_TOLERANCE
-        # Workers have only the environment of the signed description.
-        and not sample.encoded_environment
-    ):
-        verdict.outcome, verdict.evidence = Outcome.FAIL, sample
-        verdict.detail = f"the claimed score is {claim.score}; the true score is {score.value}"
+    # Workers have only the environment of the signed description.
+    elif not sample.encoded_environment:
+        claim, is_reproducible = decode_claim(payload)
+        if claim is not None and is_reproducible and claim - score.value > SCORE_TOLERANCE:
+            verdict.outcome, verdict.evidence = Outcome.FAIL, sample
+            verdict.detail = f"the claimed score is {claim}; the true score is {score.value}"
     return verdict
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -75,3 +76,22 @@ async def test_sample_that_is_slow_to_score_is_reexecuted():
 async def test_scorer_that_is_always_slow_soon_causes_no_reexecution():
     verifier_slots = slots.VerifierSlots(1)
     assert not any([verifier_slots.record_scoring_time(0, 5.0) for _ in range(200)][100:])
+
+
+def list_batch_sizes(verifier_slots, worker_ids):
+    samples = [Mock(worker_id=worker_id) for worker_id in worker_ids]
+    return [len(samples[part]) for part in verifier_slots.split_rescores(samples)]
+
+
+async def test_batches_follow_the_scorers_speed_and_omit_slow_workers():
+    verifier_slots = slots.VerifierSlots(1, batch_size=2)
+    assert list_batch_sizes(verifier_slots, range(5)) == [2, 2, 1]
+    for _ in range(100):
+        verifier_slots.record_batch_time(10, 0.001)
+    assert list_batch_sizes(verifier_slots, range(200)) == [128, 72]
+
+    assert verifier_slots.record_scoring_time(7, 10.0)
+    assert list_batch_sizes(verifier_slots, [1, 2, 7, 7, 3, 4]) == [2, 1, 1, 2]
+
+    verifier_slots.record_batch_time(1, 1.0)
+    assert list_batch_sizes(verifier_slots, range(3)) == [1, 1, 1]

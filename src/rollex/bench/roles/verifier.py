@@ -74,14 +74,21 @@ class SleepingRunner(InlineRunner):
     async def score_payloads(
         self, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Score | Failure]:
-        if list(payloads) == [SLEEPING_PAYLOAD]:
-            await asyncio.sleep(SLEEPING_SCORE_S)
-            return [Score(0.0, ScoreStatus.TIMEOUT)]
-        for job in jobs:
-            leased_at = self._ledger_started_at + self._lease_times_ms.pop(job.sample_id, 0) / 1000
+        duration_s, scores = 0.0, list[Score | Failure]()
+        for job, payload in zip(jobs, payloads, strict=True):
+            if payload == SLEEPING_PAYLOAD:
+                duration_s += SLEEPING_SCORE_S
+                scores.append(Score(0.0, ScoreStatus.TIMEOUT))
+                continue
+            leased_at = self._ledger_started_at + self._lease_times_ms.get(job.sample_id, 0) / 1000
             issued_at_s = leased_at - self._conditions.started_at
-            await asyncio.sleep(self._model.draw_score_seconds(job.task_id, issued_at_s))
-        return await super().score_payloads(jobs, payloads)
+            duration_s += self._model.draw_score_seconds(job.task_id, issued_at_s)
+            scores.append(self._engine.score_payload(job, payload))
+        await asyncio.sleep(duration_s)
+        # Not earlier: the samples of a batch that times out are scored again.
+        for job in jobs:
+            self._lease_times_ms.pop(job.sample_id, None)
+        return scores
 
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
