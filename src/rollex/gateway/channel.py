@@ -3,7 +3,8 @@
 import asyncio
 import struct
 import time
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeAlias
 
 import msgspec
 from aiohttp import WSMessage, WSMsgType, web
@@ -12,6 +13,7 @@ from rollex.gateway.budgets import BYTES_PER_CREDIT, MessageBudget
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_BYTES_BEFORE_WELCOME, MAX_MESSAGE_BYTES
 from rollex.protocol.messages import GatewayMessage, WorkerMessage, decode_worker_message
+from rollex.transport.forwarding import ForwardingProtocol
 from rollex.transport.read_limit import ReadLimit
 
 # A worker that leaves this much unread is disconnected.
@@ -20,6 +22,8 @@ _MAX_UNSENT_BYTES = 1024 * 1024
 _CLOSE_TIMEOUT_S = 1.0
 # Bounds the time for which one flush holds the event loop.
 _MAX_CHANNELS_PER_FLUSH = 256
+
+MessageHandler: TypeAlias = Callable[[WorkerMessage], bool]
 
 _encoder = msgspec.msgpack.Encoder()
 _CONTROL_FRAME_TYPES = (WSMsgType.PING, WSMsgType.PONG)
@@ -113,12 +117,21 @@ class Channel:
             raise RefusedError(Reason.MALFORMED, "messages are binary frames, not text")
         if frame.type is not WSMsgType.BINARY or self.is_closed:
             return None
-        if len(frame.data) > MAX_MESSAGE_BYTES:
-            raise RefusedError(
-                Reason.OVERSIZED,
-                f"the message has {len(frame.data)} bytes; the limit is {MAX_MESSAGE_BYTES}",
-            )
-        return decode_worker_message(frame.data)
+        return _decode_frame(frame.data)
+
+    async def dispatch_messages(self, handle_message: MessageHandler) -> bool:
+        """Pass each message to `handle_message` until it returns True, or the connection closes.
+
+        Return which. Binary frames within the budget wake no task (journal/gateway-cpu.md).
+        """
+        while self._transport is not None and not self._transport.is_closing():
+            if await _Dispatcher(self, self._transport, handle_message).run():
+                return True
+            if (message := await self.receive_message()) is None:
+                break
+            if handle_message(message):
+                return True
+        return False
 
     def send_message(self, message: GatewayMessage) -> None:
         self.send_frame(_encoder.encode(message))
@@ -166,6 +179,75 @@ class Channel:
             await self.budget.wait_for_credit()
         frame = await self.socket.receive()
         byte_count = len(frame.data) if frame.type is WSMsgType.BINARY else 0
+        self.charge_frame(byte_count)
+        return frame
+
+    def charge_frame(self, byte_count: int) -> None:
         self.budget.spend_credits(1 + byte_count / BYTES_PER_CREDIT)
         self.last_received_at = self.budget.last_spent_at
-        return frame
+
+
+class _Dispatcher(ForwardingProtocol):
+    """Handles binary frames as soon as aiohttp has parsed them, which still validates and buffers.
+
+    aiohttp has no public way to take a frame without a task, so this uses its queue.
+    """
+
+    def __init__(
+        self, channel: Channel, transport: asyncio.Transport, handle_message: MessageHandler
+    ) -> None:
+        super().__init__(transport.get_protocol())
+        assert channel.socket._reader is not None
+        self._channel, self._queue = channel, channel.socket._reader
+        self._transport = transport
+        self._handle_message = handle_message
+        self._result: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> bool:
+        """Return True if the handler has, or False once `Channel.receive_message` must go on."""
+        self._transport.set_protocol(self)
+        try:
+            self._handle_frames()
+            return await self._result
+        finally:
+            if not self._transport.is_closing():
+                self._transport.set_protocol(self._protocol)
+
+    def data_received(self, data: bytes) -> None:
+        self._protocol.data_received(data)
+        self._handle_frames()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        if not self._result.done():
+            self._result.set_result(False)
+
+    def _handle_frames(self) -> None:
+        channel, queue, result = self._channel, self._queue, self._result
+        frames = queue._buffer
+        try:
+            while frames and not result.done():
+                is_binary = frames[0][0].type is WSMsgType.BINARY
+                if not is_binary or channel.is_closed or channel.budget.is_exhausted:
+                    result.set_result(False)
+                    return
+                try:
+                    # With a buffered frame, the coroutine returns in its first step.
+                    queue.read().send(None)
+                except StopIteration as stop:
+                    data = stop.value.data
+                channel.charge_frame(len(data))
+                if self._handle_message(_decode_frame(data)):
+                    result.set_result(True)
+        except Exception as error:
+            result.set_exception(error)
+        if queue.is_eof() and not result.done():
+            result.set_result(False)
+
+
+def _decode_frame(data: bytes) -> WorkerMessage:
+    if len(data) > MAX_MESSAGE_BYTES:
+        raise RefusedError(
+            Reason.OVERSIZED, f"the message has {len(data)} bytes; the limit is {MAX_MESSAGE_BYTES}"
+        )
+    return decode_worker_message(data)

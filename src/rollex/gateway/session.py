@@ -124,31 +124,36 @@ async def serve_worker(
     )
     credit_reporter = CreditReporter(context, channel, welcome, compute_digest(hello.invite_token))
     channel.send_frame(context.announcement)
+
+    def handle_message(message: WorkerMessage) -> bool:
+        """Return whether the worker has said goodbye."""
+        match message:
+            case Commit() | Reveal():
+                submissions.handle_request(message)
+            case Demand():
+                if message.reservations:
+                    cost = message.count_segments() / SAMPLE_IDS_PER_CREDIT
+                    channel.budget.spend_credits(cost)
+                demands.update_demand(message)
+                credit_reporter.report_if_due()
+            case Ping():
+                channel.send_message(Pong(intake.is_ledger_reachable))
+            case Release():
+                channel.budget.spend_credits(len(message.sample_ids) / SAMPLE_IDS_PER_CREDIT)
+                intake.check_capacity()
+                release = ReleaseLeases(worker_id, session_id, message)
+                intake.submit_operation(release, lambda _: demands.retry_if_throttled())
+            case Goodbye():
+                return True
+            case Hello():
+                raise RefusedError(Reason.MALFORMED, "hello was sent twice")
+            case _:
+                context.tracker.handle_request(member, message)
+        return False
+
     try:
-        while (message := await channel.receive_message()) is not None:
-            match message:
-                case Commit() | Reveal():
-                    submissions.handle_request(message)
-                case Demand():
-                    if message.reservations:
-                        cost = message.count_segments() / SAMPLE_IDS_PER_CREDIT
-                        channel.budget.spend_credits(cost)
-                    demands.update_demand(message)
-                    credit_reporter.report_if_due()
-                case Ping():
-                    channel.send_message(Pong(intake.is_ledger_reachable))
-                case Release():
-                    channel.budget.spend_credits(len(message.sample_ids) / SAMPLE_IDS_PER_CREDIT)
-                    intake.check_capacity()
-                    release = ReleaseLeases(worker_id, session_id, message)
-                    intake.submit_operation(release, lambda _: demands.retry_if_throttled())
-                case Goodbye():
-                    await _apply_operation(context, DetachSession(worker_id, session_id))
-                    return
-                case Hello():
-                    raise RefusedError(Reason.MALFORMED, "hello was sent twice")
-                case _:
-                    context.tracker.handle_request(member, message)
+        if await channel.dispatch_messages(handle_message):
+            await _apply_operation(context, DetachSession(worker_id, session_id))
     finally:
         demands.close()
 
