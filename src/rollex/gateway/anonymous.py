@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import cast
 
 from rollex.transport.forwarding import ForwardingProtocol
+from rollex.transport.http import KEEPALIVE_TIMEOUT_S
 
 # The allowance covers a TLS handshake, the upgrade and `hello`. Small reads count as a share of it.
 FREE_BYTES = 4096
@@ -45,14 +46,17 @@ class AnonymousConnection(ForwardingProtocol):
         self._free_bytes, self._byte_count = FREE_BYTES, 0
         # While it has data, the connection is in the queue.
         self._buffer = b""
+        self._timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._descriptor = transport.get_extra_info("socket").fileno()
         self._connections.by_descriptor[self._descriptor] = self
+        self.restart_timeout()
         self._protocol.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self.cancel_timeout()
         if self._connections.by_descriptor.get(self._descriptor) is self:
             del self._connections.by_descriptor[self._descriptor]
         super().connection_lost(exc)
@@ -80,7 +84,17 @@ class AnonymousConnection(ForwardingProtocol):
             self._enqueue(self)
             self._protocol.data_received(data)
 
+    def restart_timeout(self) -> None:
+        """Close the connection unless it completes a request within `KEEPALIVE_TIMEOUT_S`."""
+        self.cancel_timeout()
+        self._timer = asyncio.get_running_loop().call_later(KEEPALIVE_TIMEOUT_S, self.close)
+
+    def cancel_timeout(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+
     def remove_limit(self) -> None:
+        self.cancel_timeout()
         del self._connections.by_descriptor[self._descriptor]
         if not self._transport.is_closing():
             self._transport.set_protocol(self._protocol)

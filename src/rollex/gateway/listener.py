@@ -22,7 +22,7 @@ from rollex.gateway.anonymous import AnonymousConnection, AnonymousConnections
 from rollex.gateway.fair_queue import FairQueue, compute_source
 from rollex.gateway.tls import TlsConnection
 from rollex.runtime import run_with_restarts
-from rollex.transport.http import LISTEN_BACKLOG, open_app_runner
+from rollex.transport.http import DOWNLOAD_KEEPALIVE_TIMEOUT_S, LISTEN_BACKLOG, open_app_runner
 from rollex.transport.listeners import create_listeners
 
 logger = logging.getLogger(__name__)
@@ -35,6 +35,7 @@ MAX_ACCEPT_INTERVAL_S = 0.02
 # Applies separately to the connections that have sent data and to those that have not.
 MAX_QUEUED_CONNECTIONS = 4096
 SILENCE_TIMEOUT_S = 60.0
+TCP_KEEPALIVE_S = 45
 # Bounds the accepts that follow a stall of the process.
 _MAX_ACCEPT_BATCH_SIZE = 8
 _MAX_ACCEPTS_PER_ITERATION = 128
@@ -49,10 +50,27 @@ _Turn = tuple[str, socket.socket | AnonymousConnection]
 
 def mark_authenticated(request: web.Request) -> None:
     """Read the connection of `request` without limits from now on."""
-    if (connection := request.get_extra_info("socket")) is not None and (
-        anonymous := request.app[_ANONYMOUS_CONNECTIONS].by_descriptor.get(connection.fileno())
-    ):
+    if anonymous := _find_anonymous_connection(request):
         anonymous.remove_limit()
+        # Keeps a router's mapping of an idle connection, and ends one whose client has vanished.
+        with contextlib.suppress(AttributeError, OSError):
+            connection = request.get_extra_info("socket")
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, TCP_KEEPALIVE_S)
+
+
+def _find_anonymous_connection(request: web.Request) -> AnonymousConnection | None:
+    if (connection := request.get_extra_info("socket")) is None:
+        return None
+    return request.app[_ANONYMOUS_CONNECTIONS].by_descriptor.get(connection.fileno())
+
+
+async def _restart_anonymous_timeout(request: web.Request, response: web.StreamResponse) -> None:
+    """A WebSocket has its own timeout."""
+    if anonymous := _find_anonymous_connection(request):
+        if isinstance(response, web.WebSocketResponse):
+            anonymous.cancel_timeout()
+        else:
+            anonymous.restart_timeout()
 
 
 @contextlib.asynccontextmanager
@@ -66,7 +84,11 @@ async def serve_with_accept_queue(
 ) -> AsyncIterator[int]:
     """Serve `app` behind a `ConnectionQueue`, and yield its port."""
     anonymous_connections = app[_ANONYMOUS_CONNECTIONS] = AnonymousConnections()
-    async with open_app_runner(app) as runner, contextlib.AsyncExitStack() as stack:
+    app.on_response_prepare.append(_restart_anonymous_timeout)
+    async with (
+        open_app_runner(app, DOWNLOAD_KEEPALIVE_TIMEOUT_S) as runner,
+        contextlib.AsyncExitStack() as stack,
+    ):
         listeners = create_listeners(host, port, LISTEN_BACKLOG, reuse_port=reuse_port)
         for listener in listeners:
             stack.enter_context(listener)

@@ -15,11 +15,16 @@ from rollex.transport.proxies import INVALID_URL_DETAIL
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 60.0
+# Of a connection to a gateway that has shown a download token. A worker gets a grant only for some
+# versions, and a TLS handshake costs as much as several samples (journal/gateway-cpu.md).
+DOWNLOAD_KEEPALIVE_TIMEOUT_S = 1800.0
 _SHUTDOWN_TIMEOUT_S = 0.1
 
 
 @contextlib.asynccontextmanager
-async def open_app_runner(app: web.Application) -> AsyncIterator[web.AppRunner]:
+async def open_app_runner(
+    app: web.Application, keepalive_timeout_s: float = KEEPALIVE_TIMEOUT_S
+) -> AsyncIterator[web.AppRunner]:
     """Yield a runner with no listener. A handler is cancelled if its client disconnects."""
     runner = web.AppRunner(
         app,
@@ -27,7 +32,7 @@ async def open_app_runner(app: web.Application) -> AsyncIterator[web.AppRunner]:
         # No route takes a compressed body, and inflating one costs a thousand times its size.
         auto_decompress=False,
         handler_cancellation=True,
-        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        keepalive_timeout=keepalive_timeout_s,
         shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()

@@ -107,7 +107,7 @@ async def test_busy_gateway_answers_the_probes_of_another_gateway(turns, monkeyp
         turns.set()
 
 
-def test_allowances_of_many_connections_cannot_be_spent_at_once():
+async def test_allowances_of_many_connections_cannot_be_spent_at_once():
     protocol, queue, shared = mock.Mock(), [], anonymous.AnonymousConnections()
     connections = [
         anonymous.AnonymousConnection(protocol, queue.append, shared) for _ in range(100)
@@ -127,3 +127,31 @@ async def test_anonymous_connection_is_closed_at_its_byte_limit():
                 await read_responses(reader, 1)
                 response_count += 1
         assert response_count == anonymous.MAX_ANONYMOUS_BYTES // len(request)
+
+
+async def test_only_anonymous_connections_have_the_short_idle_timeout(monkeypatch):
+    monkeypatch.setattr(weights, "verify_token", lambda *_: None)
+    async with open_memory_cluster() as cluster, aiohttp.ClientSession() as http:
+        token = create_token(bytes(32), 1, bytes(32))
+        download = encode_request(f"{PATH_PREFIX}/{'0' * 64}/access", token)
+        socket = await http.ws_connect(cluster.urls[0] + SESSION_PATH)
+        await socket.receive()
+        async with (
+            open_connection(cluster) as (download_reader, download_writer),
+            open_connection(cluster) as (anonymous_reader, anonymous_writer),
+        ):
+            for writer in (download_writer, anonymous_writer):
+                writer.write(encode_request("/unknown"))
+            await read_responses(download_reader, 1)
+            await read_responses(anonymous_reader, 1)
+
+            monkeypatch.setattr(anonymous, "KEEPALIVE_TIMEOUT_S", 0.05)
+            download_writer.write(download)
+            await read_responses(download_reader, 1)
+            anonymous_writer.write(encode_request("/unknown"))
+            with contextlib.suppress(ConnectionResetError):
+                await asyncio.wait_for(anonymous_reader.read(), WAIT_TIMEOUT_S)
+
+            download_writer.write(download)
+            assert b" 200 OK" in await download_reader.readuntil(b"\r\n\r\n")
+            await exchange_message(socket, Ping(), Pong)

@@ -30,6 +30,9 @@ _MIN_CONNECT_INTERVAL_S = 0.005
 # Before time 0 the whole fleet connects at this rate. Faster, workers time out and move on, which
 # leaves some gateways with twice the share of others.
 _CONNECTIONS_PER_S = 2000
+# Protocol-only machines could also connect faster than the gateways accept them.
+_MAX_CONNECTING_COUNT = 64
+_CONNECT_WAIT_S = 0.5
 _POLL_INTERVAL_S = 0.05
 _DELAY_PROBE_INTERVAL_S = 0.025
 
@@ -97,6 +100,10 @@ async def _start_machines(context: FleetContext, machines: dict[int, SimulatedMa
         if entry.arrives_at_s == 0 and entry.original_index is None:
             connections.append(has_connected)
             await asyncio.sleep(max(min_interval_s, interval_s))
+            if entry.is_protocol_only and len(connections) > _MAX_CONNECTING_COUNT:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_CONNECT_WAIT_S):
+                        await connections[-_MAX_CONNECTING_COUNT].wait()
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             for has_connected in connections:

@@ -9,14 +9,13 @@ from aiohttp import web
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.swarm import Priority
-from rollex.transport.http import describe_connection_error
+from rollex.transport.http import DOWNLOAD_KEEPALIVE_TIMEOUT_S, describe_connection_error
 from rollex.transport.proxies import find_proxy, has_proxy
 from rollex.weights.swarm.download_meter import DownloadMeter
 
 CONNECT_TIMEOUT_S = 10.0
 READ_TIMEOUT_S = 30.0
-# Longer than a step, so that a gateway does not pay for TLS handshakes with every version.
-_IDLE_CONNECTION_TIMEOUT_S = 45.0
+_IDLE_CONNECTION_TIMEOUT_S = 0.9 * DOWNLOAD_KEEPALIVE_TIMEOUT_S
 _READ_BUFFER_BYTES = 1024 * 1024
 
 
