@@ -36,7 +36,12 @@ from rollex.bench.workload.sample_model import SAMPLING, SampleModel, build_run_
 from rollex.cluster.clients import open_clients
 from rollex.cluster.garbage_collection import reduce_garbage_collection
 from rollex.gateway.budgets import MessageBudget
-from rollex.gateway.credit import FIRST_REPORT_DELAY_S, REPORT_INTERVAL_S
+from rollex.gateway.credit import (
+    FIRST_REPORT_DELAY_S,
+    REPORT_INTERVAL_S,
+    CreditRecipient,
+    CreditReporter,
+)
 from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.session_updates import SessionUpdater
@@ -50,7 +55,7 @@ from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
 from rollex.protocol.messages import Commit, Demand, Reservation
 from rollex.protocol.operations import AttachSession, RevealSample
 from rollex.protocol.payloads import Payload, encode_payload
-from rollex.protocol.queries import GetCredit, GetStatus
+from rollex.protocol.queries import GetStatus
 from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment, extend_segments, truncate_segments
 from rollex.runtime import run_event_loop
@@ -77,7 +82,8 @@ class Gateway:
             self.ledger, self.call_later = clients.ledger, asyncio.get_running_loop().call_later
             self.intake = IntakeQueue(clients.ledger, clients.blobs, process_count)
             self.updater, self.lists = SessionUpdater(self.intake), WaitingLists()
-            for service in (self.intake, self.updater, self.lists):
+            self.credits = CreditReporter(clients.ledger, clients.ledger)
+            for service in (self.intake, self.updater, self.lists, self.credits):
                 self.tasks.create_task(service.run())
             self.tasks.create_task(self.poll_bans())
             workers = []
@@ -116,6 +122,7 @@ class Worker:
 
     def handle_welcome(self, welcome):
         self.worker_id, self.budget, gateway = welcome.worker_id, MessageBudget(), self.gateway
+        self.recipient = CreditRecipient(self, welcome, bytes(32))
         self.tracker = DemandTracker(
             self.worker_id, self.session_id, self, gateway.updater, gateway.lists, print
         )
@@ -123,7 +130,7 @@ class Worker:
         self.gateway.call_later(random.uniform(1, 2) * FIRST_REPORT_DELAY_S, self.query_credit)
 
     def query_credit(self):
-        self.gateway.tasks.create_task(self.gateway.ledger.query(GetCredit(self.worker_id)))
+        self.gateway.credits.queue_report(self.recipient)
         self.gateway.call_later(random.uniform(1, 2) * REPORT_INTERVAL_S, self.query_credit)
 
     def switch_version(self, manifest):
@@ -153,7 +160,7 @@ class Worker:
 
     def send_message(self, grant):
         gateway = self.gateway
-        for lease in grant.leases:
+        for lease in getattr(grant, "leases", ()):
             if lease.sample_id > self.last_sample_id:
                 self.last_sample_id = lease.sample_id
                 self.free_slot_count -= 1

@@ -688,7 +688,7 @@ class History:
             q.ListCurrentCells(self.epoch),
             q.ListBanChanges(0, 0),
             q.ReadSamples([*range(max(1, cell.last_sample_id - 99), cell.last_sample_id + 2)]),
-            *(q.GetCredit(key) for key in list(cell.workers)[-3:]),
+            q.GetCredits(list(cell.workers)[-3:]),
             *(q.LocateAccount(name) for name in list(cell.accounts)[-3:]),
             q.CountReadySamples(self.epoch, 1, self.draw_bool(0.5)),
             q.GetEvidenceRoute(1, 0),

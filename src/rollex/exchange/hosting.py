@@ -56,7 +56,7 @@ from rollex.protocol.messages import Credit
 from rollex.protocol.queries import (
     CountReadySamples,
     GetCellUpdate,
-    GetCredit,
+    GetCredits,
     GetRun,
     GetStatus,
     ListCurrentCells,
@@ -293,9 +293,11 @@ def get_status(state: State, query: GetStatus) -> Status:
     return status
 
 
-def get_credit(state: State, query: GetCredit) -> Credit:
+def get_credits(state: State, query: GetCredits) -> list[Credit | None]:
     remote_counts = cells.list_token_counts(state.root, HOST_CELL_INDEX)
-    return accounts.get_credit(state.cell, query, remote_counts or [state.cell.remote_token_counts])
+    return accounts.get_credits(
+        state.cell, query, remote_counts or [state.cell.remote_token_counts]
+    )
 
 
 def keep_evidence(state: State, ban_index: int) -> None:

@@ -163,7 +163,7 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     queries.GetEvidenceRoute: evidence.get_evidence_route,
     queries.ListMoves: lambda state, _query: list(state.moves),
     queries.ListCellsAhead: lambda state, _query: cells.list_cells_ahead(state),
-    queries.IsInviteIgnored: invites.is_invite_ignored,
+    queries.AreInvitesIgnored: invites.are_invites_ignored,
     queries.ListInvites: invites.list_invites,
 }
 
@@ -219,5 +219,5 @@ _HOST_HANDLERS: _Handlers[State] = {
     queries.ListWorkers: moves.list_workers,
     queries.LocateAccount: enrollment.locate_account,
     queries.ScreenApplicants: enrollment.screen_applicants,
-    queries.GetCredit: hosting.get_credit,
+    queries.GetCredits: hosting.get_credits,
 }

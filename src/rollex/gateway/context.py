@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from rollex.gateway import metrics
 from rollex.gateway.budgets import MessageBudget
 from rollex.gateway.channel import Channel
+from rollex.gateway.credit import CreditReporter
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.screening import Screening
@@ -32,6 +33,7 @@ class GatewayContext:
     session_updater: SessionUpdater
     screening: Screening
     waiting_lists: WaitingLists
+    credit_reporter: CreditReporter
     tracker: Tracker
     create_download_token: Callable[[int], str]
     tasks: asyncio.TaskGroup

@@ -19,6 +19,7 @@ from rollex.gateway import metrics
 from rollex.gateway.announcements import pace_workers
 from rollex.gateway.channel import Channel, FrameWriter
 from rollex.gateway.context import GatewayContext, send_refusal
+from rollex.gateway.credit import CreditReporter
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.fair_queue import compute_source
 from rollex.gateway.intake import IntakeQueue
@@ -114,6 +115,7 @@ class _Gateway:
         self._screening = Screening(ledger, self._intake.ledger_calls)
         self._session_updater = SessionUpdater(self._intake)
         self._waiting_lists = WaitingLists()
+        self._credit_reporter = CreditReporter(ledger, host_cell.ledger)
         self._frame_writer = FrameWriter()
         get_chunks = partial(
             host_cell.blobs.get_blobs,
@@ -155,6 +157,7 @@ class _Gateway:
             tasks.create_task(self._intake.run())
             tasks.create_task(self._session_updater.run())
             tasks.create_task(self._screening.run())
+            tasks.create_task(self._credit_reporter.run())
             tasks.create_task(self._waiting_lists.run())
             tasks.create_task(self._isolation.run(self._refuse_all_connections))
             tasks.create_task(self._enforce_worker_limit())
@@ -187,6 +190,7 @@ class _Gateway:
             self._session_updater,
             self._screening,
             self._waiting_lists,
+            self._credit_reporter,
             self._tracker,
             self._weights.create_token,
             tasks,

@@ -10,7 +10,7 @@ from nacl.signing import VerifyKey
 from rollex.gateway.budgets import SAMPLE_IDS_PER_CREDIT
 from rollex.gateway.channel import Channel
 from rollex.gateway.context import GatewayContext, send_refusal
-from rollex.gateway.credit import CreditReporter
+from rollex.gateway.credit import CreditRecipient
 from rollex.gateway.demands import DemandTracker
 from rollex.gateway.submissions import SubmissionHandler
 from rollex.protocol.blobs import compute_digest
@@ -122,7 +122,7 @@ async def serve_worker(
     submissions = SubmissionHandler(
         context, channel, worker_id, VerifyKey(hello.public_key), count_delivery
     )
-    credit_reporter = CreditReporter(context, channel, welcome, compute_digest(hello.invite_token))
+    recipient = CreditRecipient(channel, welcome, compute_digest(hello.invite_token))
     channel.send_frame(context.announcement)
 
     def handle_message(message: WorkerMessage) -> bool:
@@ -135,7 +135,8 @@ async def serve_worker(
                     cost = message.count_segments() / SAMPLE_IDS_PER_CREDIT
                     channel.budget.spend_credits(cost)
                 demands.update_demand(message)
-                credit_reporter.report_if_due()
+                if channel.last_received_at >= recipient.due_at and intake.is_ledger_reachable:
+                    context.credit_reporter.queue_report(recipient)
             case Ping():
                 channel.send_message(Pong(intake.is_ledger_reachable))
             case Release():

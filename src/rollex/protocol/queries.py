@@ -598,21 +598,23 @@ class CountConsumedSamples(Query[tuple[int, int]]):
     account: str
 
 
-class GetCredit(Query[Credit]):
-    """Leaves `is_invite_ignored` unset, because only the root has the invites."""
-
-    result_type = Credit
-
-    worker_id: int
+MAX_CREDITS_PER_QUERY = 1024
 
 
-class IsInviteIgnored(Query[bool]):
-    """Whether the invite is unknown, or for another account than `account`."""
+class GetCredits(Query[list[Credit | None]]):
+    """None for an unknown worker. `is_invite_ignored` is unset: only the root has the invites."""
 
-    result_type = bool
+    result_type = list[Credit | None]
 
-    invite_id: bytes
-    account: str
+    worker_ids: Annotated[list[int], Meta(max_length=MAX_CREDITS_PER_QUERY)]
+
+
+class AreInvitesIgnored(Query[list[bool]]):
+    """For each (invite ID, account): whether the invite is unknown, or for another account."""
+
+    result_type = list[bool]
+
+    invites: Annotated[list[tuple[bytes, str]], Meta(max_length=MAX_CREDITS_PER_QUERY)]
 
 
 class GetLeaderboard(Query[list[Account]]):

@@ -1,4 +1,4 @@
-from rollex.protocol.queries import GetCredit, IsInviteIgnored
+from rollex.protocol.queries import AreInvitesIgnored, GetCredits
 from tests.support.exchange import Harness
 from tests.support.volunteer_machine import open_machine
 from tests.support.waiting import wait_until
@@ -16,11 +16,12 @@ def test_credit_has_the_rank_and_names_an_ignored_invite():
         volunteer.submit(volunteer.take_lease(), token_count=token_count)
     harness.verify_all()
     harness.consume()
-    credits = [harness.exchange.query(GetCredit(v.worker_id)) for v in volunteers]
+    *credits, unknown = harness.exchange.query(GetCredits([*(v.worker_id for v in volunteers), 99]))
+    assert unknown is None
     assert [(c.token_count, c.rank) for c in credits] == [(5, 2), (9, 1), (0, None)]
     accounts = [worker.account for worker in harness.state.workers.values()]
-    queries = [IsInviteIgnored(volunteers[1].invite_id, account) for account in accounts]
-    assert [*map(harness.exchange.query, queries)] == [True, False, True]
+    query = AreInvitesIgnored([(volunteers[1].invite_id, account) for account in accounts])
+    assert harness.exchange.query(query) == [True, False, True]
 
 
 async def test_worker_shows_its_credit_and_names_a_cloned_identity(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from rollex.protocol.messages import Welcome
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import (
     GetCellUpdate,
-    GetCredit,
+    GetCredits,
     GetLeaderboard,
     GetRun,
     ListAccounts,
@@ -224,8 +224,8 @@ def test_rank_counts_the_accounts_of_every_cell():
     cells.reconcile_cell()
     cells.publish()
     cells.reconcile_cell()
-    assert [cells.exchange.query(GetCredit(worker_id)).rank for worker_id in (0, 2)] == [1, 3]
-    assert cells.remote.query(GetCredit(WORKER_IDS_PER_CELL)).rank == 2
+    assert [credit.rank for credit in cells.exchange.query(GetCredits([0, 2]))] == [1, 3]
+    assert cells.remote.query(GetCredits([WORKER_IDS_PER_CELL]))[0].rank == 2
 
 
 def test_move_and_ban_in_flight_reach_their_cell_between_two_runs():

@@ -12,7 +12,7 @@ from rollex.protocol.commands import (
 )
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Credit
-from rollex.protocol.queries import GetCredit
+from rollex.protocol.queries import GetCredits
 from rollex.protocol.records import Account, Invite
 
 _LEADERBOARD_MARGIN = 512
@@ -81,16 +81,22 @@ def check_not_banned(state: CellState, worker: Worker) -> None:
         )
 
 
-def get_credit(state: CellState, query: GetCredit, remote_counts: list[list[int]]) -> Credit:
+def get_credits(
+    state: CellState, query: GetCredits, remote_counts: list[list[int]]
+) -> list[Credit | None]:
     """`remote_counts` covers the other cells, with results of `select_top_counts`."""
-    worker = get_worker(state, query.worker_id)
-    account = state.accounts[worker.account]
-    token_count, rank = account.consumed_token_count, None
-    offsets = [len(counts) - bisect_right(counts, token_count) for counts in remote_counts]
-    if account.name in state.leaderboard and RANKED_ACCOUNT_COUNT not in offsets:
-        higher_counts = [count for count in state.leaderboard.values() if count > token_count]
-        rank = 1 + len(higher_counts) + sum(offsets)
-    return Credit(account.consumed_count, token_count, rank, len(worker.session_ids), False)
+    own_counts = sorted(state.leaderboard.values())
+
+    def build_credit(worker: Worker) -> Credit:
+        account = state.accounts[worker.account]
+        token_count, rank = account.consumed_token_count, None
+        offsets = [len(counts) - bisect_right(counts, token_count) for counts in remote_counts]
+        if account.name in state.leaderboard and RANKED_ACCOUNT_COUNT not in offsets:
+            rank = 1 + len(own_counts) - bisect_right(own_counts, token_count) + sum(offsets)
+        return Credit(account.consumed_count, token_count, rank, len(worker.session_ids), False)
+
+    workers = map(state.workers.get, query.worker_ids)
+    return [None if worker is None else build_credit(worker) for worker in workers]
 
 
 def rank_accounts(state: CellState) -> list[str]:

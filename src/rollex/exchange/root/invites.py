@@ -6,7 +6,7 @@ from rollex.exchange.root.state import RootState
 from rollex.protocol.commands import CreateInvite, ImportAccounts, ResumeInvites, RevokeInvite
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import DEFAULT_MAX_INVITE_USES
-from rollex.protocol.queries import IsInviteIgnored, ListInvites
+from rollex.protocol.queries import AreInvitesIgnored, ListInvites
 from rollex.protocol.records import Invite
 
 
@@ -75,7 +75,11 @@ def record_enrollment(state: RootState, invite_id: bytes, public_key: bytes) -> 
         state.invites[invite_id].use_count += 1
 
 
-def is_invite_ignored(state: RootState, query: IsInviteIgnored) -> bool:
-    invite = state.invites.get(query.invite_id)
+def are_invites_ignored(state: RootState, query: AreInvitesIgnored) -> list[bool]:
+    return [_is_invite_ignored(state, invite_id, account) for invite_id, account in query.invites]
+
+
+def _is_invite_ignored(state: RootState, invite_id: bytes, account: str) -> bool:
+    invite = state.invites.get(invite_id)
     # Open invites, which name no account, create the names with "#".
-    return invite is None or invite.account != (None if "#" in query.account else query.account)
+    return invite is None or invite.account != (None if "#" in account else account)

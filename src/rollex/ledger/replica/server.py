@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import random
@@ -62,6 +63,7 @@ from rollex.transport.server import Handler, Request, RpcServer, ServerConnectio
 
 NODE_COUNT = 3
 TIMER_INTERVAL_S = 0.02
+TIMERS_PER_STATUS = 5
 COMPARISON_INTERVAL_S = 0.5
 STORE_CHECK_INTERVAL_S = 0.5
 
@@ -389,12 +391,13 @@ class _Replica:
             self._batch_timer = loop.call_later(delay_ms / 1000, self._has_work.set)
 
     async def _run_timers(self) -> None:
-        while True:
+        for count in itertools.count():
             self._core.run_timers()
             self._run_barrier_timers()
             self._peers.connect_peers()
             self._update_leader_task()
-            self._publish_status()
+            if count % TIMERS_PER_STATUS == 0:
+                self._publish_status()
             self._has_work.set()
             await asyncio.sleep(TIMER_INTERVAL_S)
 

@@ -159,6 +159,8 @@ class Mesh:
             for edge in list(receiver.sources.values())[: max(0, excess_count)]:
                 self._remove_edge(edge)
         capacities = self._compute_capacities()
+        # With thousands of members, each pass over them holds the event loop for milliseconds.
+        await asyncio.sleep(0)
         weights = {
             member: capacity * (_OUTBOUND_ONLY_WEIGHT if member.reach is Reach.OUTBOUND_ONLY else 1)
             for member, capacity in capacities.items()
@@ -168,6 +170,7 @@ class Mesh:
             Reach.PUNCHABLE: _Pool(capacities, (Reach.OPEN_PORT, Reach.PUNCHABLE)),
             Reach.OUTBOUND_ONLY: _Pool(capacities, (Reach.OPEN_PORT,)),
         }
+        await asyncio.sleep(0)
         receivers = [member for member in self._members if self._count_missing_sources(member) > 0]
         for receiver in random.sample(receivers, len(receivers)):
             if (count := self._count_missing_sources(receiver)) > 0:
@@ -178,6 +181,7 @@ class Mesh:
                     self._add_edge(source, receiver)
                 await self._pause_if_due()
         for reach in Reach:
+            await asyncio.sleep(0)
             pool = _Pool(capacities, (reach,))
             PEERS.labels(reach.value).set(len(pool.members))
             await self._balance_pool(pool, capacities)
@@ -188,6 +192,8 @@ class Mesh:
         for source in pool.members:
             fair_count = len(edges) * capacities[source] / pool.capacity
             missing_count = int(fair_count / _MIN_LOAD_RATIO) - len(source.receivers)
+            if missing_count <= 0:
+                continue
             for edge in random.choices(edges, k=min(2 * missing_count, MAX_RECEIVER_COUNT)):
                 new_load = (len(source.receivers) + 1) / capacities[source]
                 load = len(edge.source.receivers) / capacities[edge.source]
