@@ -148,14 +148,19 @@ class Fleet(Harness):
         return ReleaseLeases(worker_id, worker_id + 1, Release([sample_id], is_failure=False))
 
     def extend_leases(self, gateway_id, worker_ids):
-        extensions, version = [], self.state.version
+        extensions, increments, version = [], [], self.state.version
         for worker_id in worker_ids:
             reservations = self.reservations[worker_id]
             for sample_id, segments in reservations.items():
                 extended = extend_segments(segments, version, count_tokens(segments) + 1000)
                 reservations[sample_id] = extended
-                extensions.append((worker_id, sample_id, extended))
-        assert all(self.update_sessions("extension", gateway_id, extensions=extensions).secrets)
+                if len(extended) == len(segments):
+                    increments.append((sample_id, len(extended) - 1, extended[-1].token_count))
+                else:
+                    extensions.append((worker_id, sample_id, extended))
+        records = {"extensions": extensions, "increments": increments}
+        result = self.update_sessions("extension", gateway_id, **records)
+        assert all(result.secrets) and not result.refused_indexes
 
     def print_costs(self, unit, count):
         costs = {name: 1e6 * duration_s / count for name, duration_s in self.durations_s.items()}
@@ -170,10 +175,10 @@ def main():
     worker_count = parser.parse_args().worker_count
     gc.disable()
     fleet = Fleet(worker_count)
-    fleet.run_until(27_000)
+    fleet.run_until(33_000)
     fleet.durations_s.clear()
     fleet.delivery_count = 0
-    fleet.run_until(42_000)
+    fleet.run_until(63_000)
     fleet.print_costs("sample", fleet.delivery_count)
     moved_ids = range(0, worker_count, 3)
     fleet.attach_workers(moved_ids, first_gateway_id=fleet.process_count)

@@ -109,7 +109,7 @@ class Recorder(Harness):
         self.open_audits = OrderedDict()
         # By session ID and sample ID.
         self.reservations = defaultdict(dict)
-        self.requests, self.extensions, self.sequence = [], [], 0
+        self.requests, self.extensions, self.increments, self.sequence = [], [], [], 0
         super().__init__(
             problem_count=100_000,
             group_size=options.group_size,
@@ -181,9 +181,11 @@ class Recorder(Harness):
             grants = self.update_sessions("leases", requests=[*requests]).grants
             for worker, grant in zip(workers, grants, strict=True):
                 self.handle_grant(worker, grant)
-        if self.extensions:
-            self.update_sessions("extensions", extensions=self.extensions)
-            self.extensions = []
+        if self.extensions or self.increments:
+            self.update_sessions(
+                "extensions", extensions=self.extensions, increments=self.increments
+            )
+            self.extensions, self.increments = [], []
 
     def update_sessions(self, name, **fields):
         self.sequence += 1
@@ -195,8 +197,12 @@ class Recorder(Harness):
         reservations = self.reservations[worker.session_id]
         for sample_id, segments in reservations.items():
             token_count = count_tokens(segments) + ADDED_TOKEN_COUNT
-            reservations[sample_id] = extend_segments(segments, self.state.version, token_count)
-            self.extensions.append((worker.worker_id, sample_id, reservations[sample_id]))
+            extended = extend_segments(segments, self.state.version, token_count)
+            reservations[sample_id] = extended
+            if len(extended) == len(segments):
+                self.increments.append((sample_id, len(extended) - 1, extended[-1].token_count))
+            else:
+                self.extensions.append((worker.worker_id, sample_id, extended))
         self.call_later(HEARTBEAT_MS, self.send_heartbeat, worker)
 
     def request_lease(self, worker, count=1):

@@ -272,6 +272,11 @@ class History:
                 counts = self.rng.choice([1, 2]), other.last_sample_id, demand.token_count
                 request = o.LeaseRequest(other.worker_id, other.session_id, demand.version, *counts)
                 operation.requests.insert(0, request)
+        if session.leases and self.draw_bool(0.1):
+            sample_id = self.rng.choice(session.leases).sample_id
+            operation.increments.append(
+                (sample_id, self.rng.randrange(3), self.rng.choice([0, 1, 2]))
+            )
         return self.submit_operation(session, operation)
 
     def request_leases(self):

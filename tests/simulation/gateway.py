@@ -95,12 +95,14 @@ class GatewayProcess:
         request = replace(request, starts_watch=request.session_id not in watched)
         self._world.counters["demand of a watched session"] += not request.starts_watch
 
-        def handle_result(grant, secrets) -> None:
-            if request.starts_watch and isinstance(grant, Grant):
+        def handle_result(result: SessionUpdates) -> None:
+            if request.starts_watch and isinstance(result.grants[index], Grant):
                 watched[request.session_id] = session
-            future.set_result(SessionUpdates([grant], secrets, 0, False, []))
+            future.set_result(replace(result, grants=[result.grants[index]], secrets=[]))
 
-        self._updater.submit_request(request, operation.extensions, handle_result)
+        requests = self._updater.join_operation(handle_result).requests
+        index = len(requests)
+        requests.append(request)
 
     def _run_call(self, call: Process) -> asyncio.Future:
         def run_process() -> Process:

@@ -1,5 +1,6 @@
 """Sends demands to an `Exchange` in process."""
 
+from rollex.gateway.demands import DemandTracker
 from rollex.gateway.session_updates import SessionUpdater
 from rollex.protocol.messages import Grant, Refusal, ReservedTokens
 from rollex.protocol.operations import LeaseRequest, UpdateSessions
@@ -36,7 +37,7 @@ def extract_grant(operation, result):
 class HarnessUpdater(SessionUpdater):
     """A gateway process on the harness's clock. It is its own `IntakeQueue`.
 
-    Each call is applied at once, unless `is_paused` is set.
+    `HarnessTracker` applies each request at once, unless `is_paused` is set.
     """
 
     is_shedding_leases, is_ledger_reachable = False, True
@@ -48,10 +49,6 @@ class HarnessUpdater(SessionUpdater):
 
     def submit_operation(self, operation, on_result):
         self.queued.append((operation, on_result))
-
-    def submit_request(self, *arguments):
-        super().submit_request(*arguments)
-        self.apply_operations()
 
     def renew_sessions(self):
         super().renew_sessions()
@@ -65,3 +62,9 @@ class HarnessUpdater(SessionUpdater):
                 self.applied.append(operation)
                 on_result(self.harness.apply_operation(operation))
             self.is_paused = False
+
+
+class HarnessTracker(DemandTracker):
+    def _submit_request(self, *arguments, **options):
+        super()._submit_request(*arguments, **options)
+        self._updater.apply_operations()

@@ -14,21 +14,19 @@ from itertools import cycle, islice
 from statistics import fmean
 
 from rollex.gateway.channel import Channel
-from rollex.gateway.session_updates import OWN_WAIT_REASONS, Secret, SessionUpdater
+from rollex.gateway.reservations import ReservationCache
+from rollex.gateway.session_updates import OWN_WAIT_REASONS, SessionUpdater
 from rollex.gateway.speed import SpeedMeter
 from rollex.protocol.messages import (
     Demand,
     Grant,
     Refusal,
     Reservation,
-    ReservedTokens,
     WaitReason,
     restrict_lease,
 )
-from rollex.protocol.operations import LeaseRequest
+from rollex.protocol.operations import LeaseRequest, SessionUpdates
 from rollex.protocol.samples import Lease
-from rollex.protocol.seeds import disclose_keys
-from rollex.protocol.segments import count_tokens
 
 _OLD_VERSION = WaitReason.OLD_VERSION
 _LIMIT_REASONS = (WaitReason.THROTTLED, WaitReason.STANDBY)
@@ -143,7 +141,15 @@ class DemandTracker:
     """One session's latest demand. Demands that arrive during a request are merged into one."""
 
     __slots__ = (
-        *("_channel", "_demand", "_has_new_demand", "_is_closed", "_on_refusal", "_refused_at"),
+        *(
+            "_cache",
+            "_channel",
+            "_demand",
+            "_has_new_demand",
+            "_is_closed",
+            "_on_refusal",
+            "_refused_at",
+        ),
         *("_request_count", "_reservations", "_slot_count", "_updater", "_waiting_list"),
         *("_waiting_lists", "_worker_id", "heard_at", "meter", "session_id", "wait_reason"),
     )
@@ -166,6 +172,7 @@ class DemandTracker:
         self._updater = updater
         self._waiting_lists = waiting_lists
         self._on_refusal = on_refusal
+        self._cache = ReservationCache(worker_id)
         self._demand = Demand(None, 0, 0)
         # Those of the latest demand, until they are submitted.
         self._reservations: list[Reservation] = []
@@ -285,7 +292,8 @@ class DemandTracker:
     ) -> None:
         version = self._demand.version
 
-        def handle_result(result: Grant | Refusal | None, secrets: list[Secret]) -> None:
+        def handle_result(updates: SessionUpdates) -> None:
+            result = None if request is None else updates.grants[request_index]
             self._request_count -= 1
             waiting_list, has_leases = self._waiting_list, False
             if isinstance(result, Refusal):
@@ -299,7 +307,7 @@ class DemandTracker:
                     is_turn = request.count > 0 and not request.is_drawn
                     if request.starts_watch:
                         self._start_watch()
-                _disclose_seeds(grant, reservations, secrets)
+                self._cache.disclose_seeds(pending, updates, grant)
                 self._send_grant(grant, is_turn=is_turn, is_reply=is_reply)
             if is_served is not None and not is_served.done():
                 # Otherwise throttled workers could keep the number of probes low.
@@ -307,8 +315,12 @@ class DemandTracker:
             self._serve_new_demand()
 
         self._request_count += 1
-        extensions = [(self._worker_id, each.sample_id, each.segments) for each in reservations]
-        self._updater.submit_request(request, extensions, handle_result)
+        segment_count = sum([len(each.segments) for each in reservations])
+        operation = self._updater.join_operation(handle_result, segment_count)
+        request_index = len(operation.requests)
+        if request is not None:
+            operation.requests.append(request)
+        pending = self._cache.add_records(operation, reservations)
 
     def _start_watch(self) -> None:
         self._updater.watched[self.session_id] = self
@@ -347,6 +359,8 @@ class DemandTracker:
             demand.count, demand.last_sample_id = max(0, demand.count - len(new_ids)), max(new_ids)
             self._channel.budget.credit_leases(new_ids)
             self.meter.record_grant(len(new_ids))
+        for lease in leases:
+            self._cache.add_lease(lease, self.meter.held_count)
 
     def _join_list(self, waiting_list: WaitingList | None) -> None:
         """Leave the current list and go to the back of `waiting_list`."""
@@ -357,15 +371,3 @@ class DemandTracker:
         self._waiting_list = waiting_list
         if waiting_list is not None:
             waiting_list.trackers[self] = None
-
-
-def _disclose_seeds(grant: Grant, reservations: list[Reservation], secrets: list[Secret]) -> None:
-    for reservation, secret in zip(reservations, secrets, strict=True):
-        if secret is None:
-            grant.cancelled_sample_ids.append(reservation.sample_id)
-        else:
-            token_count = count_tokens(reservation.segments)
-            keys = disclose_keys(*secret, token_count)
-            grant.reserved.append(
-                ReservedTokens(reservation.sample_id, secret[0], token_count, keys)
-            )

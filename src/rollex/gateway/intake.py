@@ -203,6 +203,6 @@ def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOpe
         elif isinstance(operation, RevealBundle):
             id_count += _IDS_PER_REVEAL * len(operation.reveals)
         elif isinstance(operation, UpdateSessions):
-            id_count += _IDS_PER_EXTENSION * len(operation.extensions)
+            id_count += _IDS_PER_EXTENSION * len(operation.extensions) + len(operation.increments)
             id_count += _IDS_PER_REQUEST * len(operation.requests)
     yield queued[start:]

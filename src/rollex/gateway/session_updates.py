@@ -14,10 +14,8 @@ from typing import Protocol, TypeAlias
 
 from rollex.gateway.intake import IntakeQueue
 from rollex.protocol.limits import GATEWAY_RENEWAL_INTERVAL_S, MISSED_HEARTBEAT_S
-from rollex.protocol.messages import Grant, Refusal, WaitReason
+from rollex.protocol.messages import WaitReason
 from rollex.protocol.operations import (
-    Extension,
-    LeaseRequest,
     OperationResult,
     SessionUpdates,
     UpdateSessions,
@@ -28,15 +26,13 @@ OWN_WAIT_REASONS = frozenset(
     {WaitReason.THROTTLED, WaitReason.STANDBY, WaitReason.OLD_VERSION, WaitReason.NEEDS_TOOLS}
 )
 
-# A task's seed and noise key, or None for a refused extension.
-Secret: TypeAlias = tuple[int, bytes] | None
-OnResult: TypeAlias = Callable[[Grant | Refusal | None, list[Secret]], None]
+OnResult: TypeAlias = Callable[[SessionUpdates], None]
 
 # All sessions that wait for one of `OWN_WAIT_REASONS` together retry at about this rate,
 # plus `_RETRIES_PER_SUCCESS` times the rate at which retries get a lease.
 _RETRIES_PER_SECOND = 100
 _RETRIES_PER_SUCCESS = 4
-# Of `count_records`. An operation that has reached it is closed.
+# An operation with this many demands and silences, or their reserved segments, takes no more.
 _MAX_RECORDS_PER_OPERATION = 1024
 # A process that was paused has not read the heartbeats that wait in its sockets.
 _MAX_REPORTED_SILENCE_S = MISSED_HEARTBEAT_S + GATEWAY_RENEWAL_INTERVAL_S
@@ -69,8 +65,7 @@ class SessionUpdater:
         self._operation = UpdateSessions(1 + secrets.randbits(62), 0)
         self._command_count = -1
         self._record_count = 0
-        # For each call of `submit_request`: whether it has a request, and its extension count.
-        self._callbacks: list[tuple[OnResult, bool, int]] = []
+        self._callbacks: list[OnResult] = []
         self._unanswered_count = 0
 
     @property
@@ -86,17 +81,12 @@ class SessionUpdater:
             await asyncio.sleep(GATEWAY_RENEWAL_INTERVAL_S)
             self.renew_sessions()
 
-    def submit_request(
-        self, request: LeaseRequest | None, extensions: list[Extension], on_result: OnResult
-    ) -> None:
+    def join_operation(self, on_result: OnResult, segment_count: int = 0) -> UpdateSessions:
+        """Return the operation to which the caller must add one demand's records at once."""
         operation = self._open_operation()
-        if request is not None:
-            operation.requests.append(request)
-        operation.extensions += extensions
-        self._callbacks.append((on_result, request is not None, len(extensions)))
-        self._record_count += 1
-        for _, _, segments in extensions:
-            self._record_count += len(segments)
+        self._callbacks.append(on_result)
+        self._record_count += 1 + segment_count
+        return operation
 
     def end_watch(self, session: WatchedSession) -> None:
         if self.watched.get(session.session_id) is session:
@@ -132,19 +122,15 @@ class SessionUpdater:
             intake.submit_operation(operation, partial(self._handle_result, self._callbacks))
         return operation
 
-    def _handle_result(
-        self, callbacks: list[tuple[OnResult, bool, int]], result: OperationResult
-    ) -> None:
+    def _handle_result(self, callbacks: list[OnResult], result: OperationResult) -> None:
         if not isinstance(result, SessionUpdates):
             raise TypeError(f"the ledger answered UpdateSessions with {result}")
         self._unanswered_count -= 1
         self.latest_version = result.latest_version
         if result.is_reset:
             self.watched.clear()
-        grants, start = iter(result.grants), 0
-        for on_result, has_request, count in callbacks:
-            on_result(next(grants) if has_request else None, result.secrets[start : start + count])
-            start += count
+        for on_result in callbacks:
+            on_result(result)
         for session_id in result.unwatched_ids:
             if (session := self.watched.pop(session_id, None)) is not None:
                 session.fetch_changes()

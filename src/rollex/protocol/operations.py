@@ -51,6 +51,9 @@ class LeaseRequest(Struct, array_like=True, omit_defaults=True, gc=False):
 
 # A worker's ID, and the fields of its `Reservation`.
 Extension = tuple[int, int, Annotated[tuple[Segment, ...], Meta(min_length=1)]]
+# A sample's ID, the index of one of its segments, and that segment's new token count. The gateway
+# has seen the ledger confirm that segment and those before it, for this worker.
+Increment = tuple[int, Natural, int]
 
 
 class UpdateSessions(_Operation):
@@ -64,6 +67,7 @@ class UpdateSessions(_Operation):
     sequence: int
     requests: list[LeaseRequest] = []
     extensions: list[Extension] = []
+    increments: list[Increment] = []
     # The ID of each session whose watch ends, and the milliseconds since its last heartbeat.
     silences: list[tuple[int, Natural]] = []
     # The watched sessions by the version that their workers hold. None if it is not counted anew.
@@ -77,6 +81,8 @@ class SessionUpdates(Struct, tag=True, array_like=True, gc=False):
     grants: list[Grant | Refusal]
     # For each extension, the task's seed and noise key, or None if it is refused.
     secrets: list[tuple[int, bytes] | None]
+    # The indexes of the increments that are refused.
+    refused_indexes: dict[int, None]
     latest_version: int
     # Every watch that began before this operation has ended.
     is_reset: bool

@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 from collections import Counter
 from unittest.mock import Mock
@@ -8,18 +9,22 @@ from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.speed import TRIAL_LEASE_COUNT
 from rollex.protocol.errors import Reason
 from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
+from rollex.protocol.operations import SessionUpdates, UpdateSessions
 from rollex.protocol.samples import Lease
 from rollex.protocol.settings import VerificationSettings
-from tests.support.demands import HarnessUpdater
+from tests.support.demands import HarnessTracker, HarnessUpdater
 from tests.support.exchange import Harness
 
 
 def create_mock_updater():
-    return Mock(is_shedding_leases=False, latest_version=0, watched={}, get_time=lambda: 0.0)
+    updater = Mock(is_shedding_leases=False, latest_version=0, watched={}, get_time=lambda: 0.0)
+    updater.join_operation.return_value = UpdateSessions(0, 0)
+    return updater
 
 
 def answer_request(updater, result):
-    updater.submit_request.call_args.args[2](result, [])
+    grants = [result] * len(updater.join_operation.return_value.requests)
+    updater.join_operation.call_args.args[0](SessionUpdates(grants, [], {}, 0, False, []))
 
 
 def test_grant_after_a_cancelled_connection_does_not_block_the_waiting_list():
@@ -36,17 +41,17 @@ class Newcomer:
     """A session whose every request is answered with `PROBATION_QUEUE`."""
 
     def __init__(self, waiting_lists, demand_count=1):
-        updater = create_mock_updater()
+        updater = self._updater = create_mock_updater()
         channel = Mock(is_closed=False)
         self.tracker = DemandTracker(0, 1, channel, updater, waiting_lists, Mock())
         self.tracker.update_demand(Demand(0, demand_count, 0))
-        self.request, _, self._handle_result = updater.submit_request.call_args.args
+        [self.request] = updater.join_operation.return_value.requests
         self._sample_ids = itertools.count(1)
         self.grant_leases(0)
 
     def grant_leases(self, count):
         leases = [Lease(next(self._sample_ids), 0, 0, 0, 0) for _ in range(count)]
-        self._handle_result(Grant(leases, [], WaitReason.PROBATION_QUEUE), [])
+        answer_request(self._updater, Grant(leases, [], WaitReason.PROBATION_QUEUE))
 
     def deliver_samples(self, clock, count, duration_s):
         self.grant_leases(count)
@@ -111,7 +116,7 @@ def request_lease(harness, waiting_lists, volunteer):
     leases = []
     channel = Mock(is_closed=False, send_message=lambda grant: leases.extend(grant.leases))
     identifiers = volunteer.worker_id, volunteer.session_id
-    tracker = DemandTracker(*identifiers, channel, HarnessUpdater(harness), waiting_lists, Mock())
+    tracker = HarnessTracker(*identifiers, channel, HarnessUpdater(harness), waiting_lists, Mock())
     tracker.update_demand(Demand(0, 1, 0))
     return leases
 
@@ -147,11 +152,12 @@ async def test_refused_or_closed_demand_leaves_the_front_of_its_list(is_refused)
         tracker.update_demand(Demand(0, 1, 0))
         answer_request(updater, Grant([], [], WaitReason.LEARNER_BUSY))
     channels[0].is_closed = not is_refused
-    updater.submit_request = lambda _, __, handle_result: handle_result(
-        Refusal(Reason.FUTURE_VERSION, ""), []
-    )
 
-    await trackers[0].probe()
+    probe = asyncio.create_task(trackers[0].probe())
+    await asyncio.sleep(0)
+    if is_refused:
+        answer_request(updater, Refusal(Reason.FUTURE_VERSION, ""))
+    await probe
 
     assert waiting_lists.admission.select_trackers(1) == trackers[1:]
 
@@ -160,7 +166,7 @@ async def test_probes_do_not_keep_the_leases_of_a_silent_worker():
     harness, waiting_lists = Harness(min_batch_samples=4, max_batch_samples=4), WaitingLists()
     volunteer = harness.add_volunteer(slot_count=256)
     identifiers, updater = (volunteer.worker_id, volunteer.session_id), HarnessUpdater(harness)
-    tracker = DemandTracker(*identifiers, Mock(is_closed=False), updater, waiting_lists, Mock())
+    tracker = HarnessTracker(*identifiers, Mock(is_closed=False), updater, waiting_lists, Mock())
     tracker.update_demand(Demand(0, 256, 0))
     for _ in range(29):
         harness.advance_time(1)

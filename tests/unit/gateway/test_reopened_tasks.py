@@ -11,7 +11,7 @@ import pytest
 from rollex.gateway import demands
 from rollex.protocol.messages import Demand
 from rollex.protocol.settings import VerificationSettings
-from tests.support.demands import HarnessUpdater
+from tests.support.demands import HarnessTracker, HarnessUpdater
 from tests.support.exchange import Harness
 
 ATTEMPT_COUNT = 60
@@ -63,7 +63,7 @@ class WaitingFleet:
 
         channel = Mock(is_closed=False, send_message=send_message)
         identifiers = volunteer.worker_id, volunteer.session_id
-        tracker = demands.DemandTracker(*identifiers, channel, self._updater, self.lists, Mock())
+        tracker = HarnessTracker(*identifiers, channel, self._updater, self.lists, Mock())
         for _ in volunteer.submit_samples(delivery_count):
             tracker.record_delivery(1)
         self._members.append((volunteer, tracker))

@@ -1,17 +1,21 @@
 """Real `DemandTracker`s and `SessionUpdater`s on a state machine."""
 
+import copy
+import random
+from collections import Counter
 from unittest.mock import Mock
 
 import pytest
 
-from rollex.gateway.demands import DemandTracker, WaitingLists
+from rollex.exchange.cell.scheduling.reservations import extend_reservations
+from rollex.gateway.demands import WaitingLists
 from rollex.protocol.commands import AddBan
 from rollex.protocol.errors import Reason
 from rollex.protocol.messages import Demand, Reservation, WaitReason
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.seeds import disclose_keys
-from rollex.protocol.segments import Segment
-from tests.support.demands import HarnessUpdater
+from rollex.protocol.segments import Segment, count_tokens
+from tests.support.demands import HarnessTracker, HarnessUpdater
 from tests.support.exchange import Harness, check_invariants
 
 
@@ -20,7 +24,7 @@ class Connection:
         self.volunteer, self.grants, self.refusals, self.last_sample_id = volunteer, [], [], 0
         channel = Mock(is_closed=False, send_message=self.grants.append)
         identifiers = volunteer.worker_id, volunteer.session_id
-        self.tracker = DemandTracker(
+        self.tracker = HarnessTracker(
             *identifiers, channel, updater, WaitingLists(), self.refusals.append
         )
 
@@ -163,6 +167,31 @@ def test_seeds_follow_the_log_entry_and_bind_another_gateway():
             is_accepted,
             1 - is_accepted,
         )
+
+
+def test_increments_are_decided_as_whole_reservations_are():
+    rng, (harness, _, first) = random.Random(0), create_gateway()
+    connections = [first, Connection(HarnessUpdater(harness), first.volunteer)]
+    leases = [first.take_lease() for _ in range(40)]
+    harness.publish(3)
+    samples, outcomes = harness.state.samples, Counter()
+    for _ in range(1500):
+        connection, lease = rng.choice(connections), rng.choice(leases)
+        reserved = samples[lease.sample_id].reservations or (Segment(0, 8),)
+        *segments, last = reserved[: rng.randint(1, len(reserved) + 1)]
+        segments.append(Segment(last.version, max(1, last.token_count + rng.randint(-1, 2))))
+        segments += [Segment(last.version + 1, 3)] * (rng.random() < 0.1)
+        reference = copy.copy(sample := samples[lease.sample_id])
+        state = Mock(samples={lease.sample_id: reference}, version=3)
+        [secret] = extend_reservations(state, [(sample.worker_id, lease.sample_id, (*segments,))])
+        connection.send_demand(reservations=[Reservation(lease.sample_id, (*segments,))])
+        keys = [disclose_keys(*secret, count_tokens(segments))] if secret else []
+        assert [each.keys for each in connection.grants[-1].reserved] == keys
+        assert sample == reference
+        outcomes[bool(connection.tracker._updater.applied[-1].increments), bool(secret)] += 1
+        if rng.random() < 0.01:
+            first.volunteer.release(lease)
+    assert len(outcomes) == 4
 
 
 def test_demands_of_one_command_share_an_operation_and_get_their_own_results():

@@ -5,6 +5,7 @@ from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.cell.scheduling.offers import Offer
 from rollex.exchange.cell.scheduling.reclamation import reclaim_leases
 from rollex.exchange.cell.scheduling.reservations import (
+    apply_increments,
     describe_lease,
     extend_reservations,
     reserve_first_tokens,
@@ -47,8 +48,9 @@ def update_sessions(state: CellState, operation: UpdateSessions) -> SessionUpdat
     requests = operation.requests
     grants = _Scheduler(state, operation.gateway_id).serve_requests(requests) if requests else []
     secrets = extend_reservations(state, operation.extensions)
+    refused_indexes = apply_increments(state, operation.increments)
     unwatched_ids, gateway.unwatched_ids = [*gateway.unwatched_ids], {}
-    return SessionUpdates(grants, secrets, state.version, is_reset, unwatched_ids)
+    return SessionUpdates(grants, secrets, refused_indexes, state.version, is_reset, unwatched_ids)
 
 
 def list_leasable_versions(state: CellState) -> range:

@@ -5,9 +5,10 @@ session of the worker. See journal/token-reservations.md.
 """
 
 from rollex.exchange.cell.lifecycle import LEASED
+from rollex.exchange.tables import IdSet
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.operations import Extension
+from rollex.protocol.operations import Extension, Increment
 from rollex.protocol.samples import Lease, Sample
 from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment, Segments, truncate_segments
@@ -56,6 +57,23 @@ def extend_reservations(
             is_repeat = _is_prefix(requested, sample.reservations)
             secrets.append((sample.seed, sample.noise_key) if is_repeat else None)
     return secrets
+
+
+def apply_increments(state: CellState, increments: list[Increment]) -> IdSet:
+    """Like `extend_reservations`, for most of them. Return the indexes of those that it refuses."""
+    refused_indexes: IdSet = {}
+    get_sample = state.samples.get
+    for index, (sample_id, segment_index, token_count) in enumerate(increments):
+        sample = get_sample(sample_id)
+        if sample is None or segment_index >= len(reserved := sample.reservations):
+            refused_indexes[index] = None
+        elif token_count > (segment := reserved[segment_index]).token_count:
+            if segment_index + 1 == len(reserved):
+                segment = Segment(segment.version, token_count)
+                sample.reservations = (*reserved[:-1], segment) if segment_index else (segment,)
+            else:
+                refused_indexes[index] = None
+    return refused_indexes
 
 
 def check_reserved(sample: Sample, token_count: int, segments: Segments) -> None:
