@@ -30,7 +30,8 @@ SAMPLES_PER_ARCHIVE_PAGE = 4
 @contextlib.contextmanager
 def use_small_pages() -> Iterator[None]:
     with contextlib.ExitStack() as stack:
-        for module in ("protocol.samples", "exchange.cell.retention.archive", "exchange.tables"):
+        cell_modules = "exchange.cell.retention.archive", "exchange.cell.scheduling.leases"
+        for module in ("protocol.samples", "exchange.tables", *cell_modules):
             name = f"rollex.{module}.SAMPLES_PER_ARCHIVE_PAGE"
             stack.enter_context(mock.patch(name, SAMPLES_PER_ARCHIVE_PAGE))
         yield
