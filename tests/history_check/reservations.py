@@ -34,7 +34,7 @@ def derive_children(seed, key):
 
 def derive_keys(secret, task_id, seed, token_count):
     """Return the `keys` of exactly `token_count` tokens. The root follows cell/lifecycle.py."""
-    key, keys = blake3(b"noise/%d/0" % task_id, key=secret).digest(KEY_BYTES), b""
+    key, keys = blake3(b"seed/%d/0" % task_id, key=secret).digest(KEY_BYTES, seek=8), b""
     if token_count == ALL_POSITIONS:
         return key
     for divisor in (CHILD_COUNT**2, CHILD_COUNT, 1):

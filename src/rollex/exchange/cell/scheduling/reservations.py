@@ -5,8 +5,8 @@ session of the worker. See journal/token-reservations.md.
 """
 
 from rollex.exchange.cell.lifecycle import LEASED
-from rollex.exchange.tables import IdSet
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.tables import IdSet
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.operations import Extension, Increment
 from rollex.protocol.samples import Lease, Sample
