@@ -36,6 +36,7 @@ from rollex.bench.roles.conditions import NodeConditions
 from rollex.cluster.config.credentials import Credential, load_certificate
 from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.cluster.provisioning.certificates import generate_authority, issue_certificate
+from rollex.exchange.blobs import add_payloads
 from rollex.ledger.blob_feed import FeedRequest
 from rollex.ledger.blobstore.server import StoreOptions, run_store
 from rollex.ledger.client.blobs import BlobClient
@@ -248,7 +249,7 @@ class Ledger(StoreCluster):
                 covered, self._consumed = covered + self._consumed, []
             samples, covered = covered[:4096], covered[4096:]
             for table in self.tables:
-                table.unpin_payloads(samples, self.time_ms, retain=True)
+                table.unpin_payloads(add_payloads({}, samples), self.time_ms, retain=True)
                 max_bytes = DEFAULT_RETAINED_BYTES
                 if disk_mb := self._arguments.disk_mb:
                     max_bytes = int(disk_mb * 1e6 * RETAINED_SHARE_OF_DISK) - table.pinned_bytes

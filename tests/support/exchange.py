@@ -480,6 +480,9 @@ def check_invariants(state):
     pins = Counter(s.blob_digest for s in needed if s.payload_digest)
     checks = [*state.verification.rescores.values(), *state.verification.audits.values()]
     pins.update(check.sample.blob_digest for check in checks if check.sample)
+    released = {digest: count for digest, (count, _) in state.retention.released_payloads.items()}
+    assert state.retention.released_sample_count == sum(released.values())
+    pins.update(released)
     for digest, count in pins.items():
         assert digest in state.blobs.pinned
         assert state.blobs.extra_pin_counts.get(digest, 0) == count - 1
@@ -492,4 +495,5 @@ def check_invariants(state):
     unissued_count = -state.last_sample_id % SAMPLES_PER_ARCHIVE_PAGE
     references = Counter(get_page_index(s.sample_id) for s in needed)
     references[get_page_index(state.last_sample_id)] += unissued_count
+    references.update(state.retention.released_page_counts)
     assert +references == state.retention.page_reference_counts

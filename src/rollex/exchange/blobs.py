@@ -1,8 +1,7 @@
 """Which blobs the stores must hold, and which receipts prove that they do."""
 
 import sys
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from enum import IntEnum
 from itertools import islice
 
@@ -35,6 +34,20 @@ class BlobState(IntEnum):
 
 # Reading a member through its class costs as much as three calls.
 _DELETED, _KEPT, _PINNED = BlobState
+
+
+# By blob, the number of some of its payloads, and their size unless the blob is one payload.
+PayloadTotals = dict[bytes, tuple[int, int]]
+
+
+def add_payloads(totals: PayloadTotals, samples: Iterable[StoredPayload]) -> PayloadTotals:
+    for sample in samples:
+        if digest := sample.bundle_digest:
+            count, size = totals.get(digest, (0, 0))
+            totals[digest] = count + 1, size + sample.payload_size
+        else:
+            totals[sample.payload_digest] = totals.get(sample.payload_digest, (0, 0))[0] + 1, 0
+    return totals
 
 
 def is_receipt_revoked(expires_at_ms: int, revoked_at_ms: int) -> bool:
@@ -147,63 +160,45 @@ class BlobTable(Struct, dict=True):
             del self.unused_sizes[digest]
         self.unused_bytes += unused_bytes - previous_bytes
 
-    def unpin_payloads(
-        self, samples: Sequence[StoredPayload], time_ms: int, *, retain: bool
-    ) -> None:
+    def unpin_payloads(self, payloads: PayloadTotals, time_ms: int, *, retain: bool) -> None:
         """Release the pin of each sample on its bundle."""
-        digests, unused_sizes, added_bytes = [], self.unused_sizes, 0
-        for sample in samples:
-            if digest := sample.bundle_digest:
-                unused_sizes[digest] = unused_sizes.get(digest, 0) + sample.payload_size
-                added_bytes += sample.payload_size
-            digests.append(digest or sample.payload_digest)
-        self.unused_bytes += added_bytes
-        self.unpin_blobs(digests, time_ms, retain=retain)
+        unused_sizes = self.unused_sizes
+        for digest, (count, size) in payloads.items():
+            if size:
+                unused_sizes[digest] = unused_sizes.get(digest, 0) + size
+                self.unused_bytes += size
+            self.unpin(digest, time_ms, retain=retain, count=count)
 
-    def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
-        self.unpin_blobs([digest], time_ms, retain=retain)
-
-    def unpin_blobs(self, digests: list[bytes], time_ms: int, *, retain: bool) -> None:
-        """Release one pin each. With `retain`, a blob stays until `enforce_retention` evicts it."""
-        counts = Counter(digests)
-        digests, sizes, unpinned_digests, extra_pin_counts = (
-            [*counts],
-            [],
-            [],
-            self.extra_pin_counts,
-        )
-        for digest, pinned in self.pinned.pair_with_shards(digests):
-            sizes.append(pinned[digest])
-            pin_count = 1 + extra_pin_counts.pop(digest, 0) - counts[digest]
-            if pin_count > 1:
-                extra_pin_counts[digest] = pin_count - 1
-            elif pin_count == 0:
-                self.pinned_bytes -= pinned.pop(digest)
-                self.unused_bytes -= self.unused_sizes.pop(digest, 0)
-                unpinned_digests.append(digest)
-            elif pin_count < 0:
-                raise KeyError(f"blob {digest.hex()} has fewer than {counts[digest]} pins")
+    def unpin(self, digest: bytes, time_ms: int, *, retain: bool, count: int = 1) -> None:
+        """Release `count` pins. With `retain`, it stays until `enforce_retention` evicts it."""
+        extra_pin_count, pinned = self.extra_pin_counts.get(digest, 0) - count, self.pinned
         if retain:
-            self.retain_blobs(digests, sizes, time_ms)
-            self._record_changes(dict.fromkeys(unpinned_digests, _KEPT))
-        else:
-            self._record_changes({key: self.get_state(key) for key in unpinned_digests})
+            self._retain_blob(digest, pinned.get_shard(digest)[digest], time_ms)
+        if extra_pin_count > 0:
+            self.extra_pin_counts[digest] = extra_pin_count
+            return
+        if extra_pin_count < -1:
+            raise KeyError(f"blob {digest.hex()} has fewer than {count} pins")
+        self.extra_pin_counts.pop(digest, None)
+        if extra_pin_count < 0:
+            self.pinned_bytes -= pinned.get_shard(digest).pop(digest)
+            self.unused_bytes -= self.unused_sizes.pop(digest, 0)
+            self._record_change(digest, _KEPT if retain else self.get_state(digest))
 
-    def retain_blobs(self, digests: list[bytes], sizes: list[int], time_ms: int) -> None:
-        """Make live blobs the last that `enforce_retention` evicts."""
+    def _retain_blob(self, digest: bytes, size: int, time_ms: int) -> None:
+        """Make a live blob the last that `enforce_retention` evicts."""
         segments, key = self.retention_segments, self.last_segment_key
-        segment, pairs = segments.get(key), self.retained.pair_with_shards(digests)
-        for (digest, retained), size in zip(pairs, sizes, strict=True):
-            if digest in retained:
-                del segments[retained[digest]][digest]
-            else:
-                self.retained_bytes += size
-                self.retained_count += 1
-            if segment is None or len(segment) >= _SEGMENT_LENGTH:
-                key = self.last_segment_key = key + 1
-                segment = segments[key] = {}
-            segment[digest] = (size, time_ms)
-            retained[digest] = key
+        retained = self.retained.get_shard(digest)
+        if digest in retained:
+            del segments[retained[digest]][digest]
+        else:
+            self.retained_bytes += size
+            self.retained_count += 1
+        if (segment := segments.get(key)) is None or len(segment) >= _SEGMENT_LENGTH:
+            key = self.last_segment_key = key + 1
+            segment = segments[key] = {}
+        segment[digest] = (size, time_ms)
+        retained[digest] = key
 
     def keep_forever(self, digest: bytes, size: int) -> None:
         if digest not in self.permanent:

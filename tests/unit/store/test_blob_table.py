@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from rollex.exchange import blobs
-from rollex.exchange.blobs import BlobState, BlobTable
+from rollex.exchange.blobs import BlobState, BlobTable, add_payloads
 from rollex.protocol.blobs import Receipt
 from rollex.protocol.errors import Reason, RefusedError
 from tests.support.stores import create_sample
@@ -103,7 +103,8 @@ def test_eviction_order_spans_segments(monkeypatch: pytest.MonkeyPatch) -> None:
 def test_the_count_of_retained_payloads_evicts_none() -> None:
     table = BlobTable()
     for number in range(500_001):
-        table.retain_blobs([number.to_bytes(32, "little")], [10], 0)
+        table.pin(number.to_bytes(32, "little"), 10)
+        table.unpin(number.to_bytes(32, "little"), 0, retain=True)
     table.enforce_retention(0, 10**9, 10**9, limit=10)
     assert table.retained_count == 500_001
 
@@ -115,7 +116,7 @@ def test_unpinning_a_list_counts_each_repeated_digest(retain):
         table.pin(digest, 10)
     table.keep_forever(b"c", 10)
     table.take_changes()
-    table.unpin_blobs([b"a", b"b", b"c", b"a"], 0, retain=retain)
+    table.unpin_payloads({b"a": (2, 0), b"b": (1, 0), b"c": (1, 0)}, 0, retain=retain)
     assert (list(table.pinned), table.pinned_bytes, table.extra_pin_counts) == ([b"b"], 10, {})
     assert table.retained_bytes == 30 * retain
     expected_state = BlobState.KEPT if retain else BlobState.DELETED
@@ -133,12 +134,12 @@ def test_bundle_stays_pinned_until_its_last_payload_is_released() -> None:
     table.pin_payloads(digest, 100, count=1, payload_bytes=30)
     assert (table.pinned_bytes, table.unused_bytes) == (100, 40)
 
-    table.unpin_payloads(samples[:2], 0, retain=True)
+    table.unpin_payloads(add_payloads({}, samples[:2]), 0, retain=True)
     table.enforce_retention(0, max_bytes=0, max_age_ms=0, limit=10)
     assert table.get_state(digest) is BlobState.PINNED
     assert (table.pinned_bytes, table.unused_bytes, table.find_size(digest)) == (100, 70, 100)
 
-    table.unpin_payloads(samples[2:], 0, retain=True)
+    table.unpin_payloads(add_payloads({}, samples[2:]), 0, retain=True)
     assert table.get_state(digest) is BlobState.KEPT
     assert (table.pinned_bytes, table.unused_bytes, table.find_size(digest)) == (0, 0, 100)
     assert not table.unused_sizes

@@ -171,17 +171,12 @@ def _record_evaluation(state: CellState, sample: Sample, set_name: str) -> None:
 
 
 def _end_samples(state: CellState, samples: list[Sample]) -> None:
+    workers, pages_by_version = state.workers, state.live_ids_by_version
     for sample in samples:
+        sample_id, pages = sample.sample_id, pages_by_version[sample.version]
         sample.signature = sample.salt = b""
-        del state.workers[sample.worker_id].sample_ids[sample.sample_id]
-    _remove_live_ids(state, samples)
-
-
-def _remove_live_ids(state: CellState, samples: list[Sample]) -> None:
-    for sample in samples:
-        pages = state.live_ids_by_version[sample.version]
-        live_ids = pages[page_index := get_page_index(sample.sample_id)]
-        del live_ids[sample.sample_id]
+        live_ids = pages[page_index := get_page_index(sample_id)]
+        del live_ids[sample_id], workers[sample.worker_id].sample_ids[sample_id]
         if not live_ids:
             del pages[page_index]
 

@@ -4,7 +4,8 @@ import sys
 from collections.abc import Container
 
 from rollex.exchange.cell.batches.claims import release_claims
-from rollex.exchange.cell.batches.seals import release_covered_batches, resolve_all_batches
+from rollex.exchange.cell.batches.seals import resolve_all_batches
+from rollex.exchange.cell.retention.archive import release_covered_batches
 from rollex.exchange.cell.scheduling.leases import expire_stale_samples
 from rollex.exchange.cell.scheduling.sessions import end_session
 from rollex.exchange.cell.scheduling.state import LeaseLoss, SchedulingState, Share
@@ -16,6 +17,7 @@ from rollex.exchange.uploads import end_staging
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import RunSeries
 from rollex.protocol.commands import EndStaging
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.records import UndecidedCause
 
 
@@ -49,7 +51,8 @@ def end_work_in_flight(
     cell.min_version = cell.min_context_version = cell.version
     cell.retention.covered_batches += cell.retention.backup_batches.values()
     cell.retention.backup_batches = {}
-    release_covered_batches(cell, sys.maxsize)
+    while release_covered_batches(cell, MAX_SAMPLES_PER_COMMAND):
+        pass
 
     for staging_id in list(cell.stagings):
         end_staging(cell, EndStaging(staging_id))

@@ -2,7 +2,7 @@
 
 from rollex.exchange.cell import enrollment_pacing
 from rollex.exchange.cell.batches import seals
-from rollex.exchange.cell.retention import compaction
+from rollex.exchange.cell.retention import archive, compaction
 from rollex.exchange.cell.scheduling import (
     admission,
     leases,
@@ -37,7 +37,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     delays.update_delays(state)
     offers.update_unassignable_tasks(state)
     has_more_work |= seals.consume_committed_samples(state, limit)
-    has_more_work |= seals.release_covered_batches(state, limit)
+    has_more_work |= archive.release_covered_batches(state, limit)
     has_more_work |= admission.enforce_retention(state, 2 * limit)
     compaction.skip_evicted_pages(state, limit)
     expire_stagings(state)

@@ -6,6 +6,7 @@ seal. See journal/advantage-baseline.md.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from functools import lru_cache
 
 from blake3 import blake3
@@ -25,33 +26,35 @@ from rollex.protocol.rewards import (
 from rollex.protocol.samples import GroupStatistics, Sample
 
 _NO_REWARDS = GroupStatistics()
+_PROBLEM_SET = BaselineKind.PROBLEM_SET
 
 
 def add_baselines(
     state: CellState, batch: BatchContents, parts: list[tuple[Group, list[Sample]]]
 ) -> None:
     """Fill `batch.baselines` and `batch.set_rewards`, given the members of each of its groups."""
-    set_stops = list_set_stops(state)
-    has_prior = state.settings.baseline is BaselineKind.PROBLEM_SET
+    set_stops, priors = list_set_stops(state), state.reward_priors
+    has_prior = state.settings.baseline is _PROBLEM_SET
+    set_rewards: defaultdict[str, list[float | None]] = defaultdict(list)
     for group, members in parts:
         key = build_scorer_key(set_stops, group)
-        statistics = batch.statistics[group.group_id]
+        statistics, prior = batch.statistics[group.group_id], priors.get(key, _NO_REWARDS)
         if group.first_part is None and is_split(group, statistics):
             verified = members + list_other_members(state, group, members)
             rewards = {each.task_id: (each.worker_id, each.reward) for each in verified}
-            group.first_part = FirstPart(group.statistics, rewards)
-        prior = state.reward_priors.get(key, _NO_REWARDS)
+            companions = add_rewards(group.statistics, [each.reward for each in verified])
+            group.first_part = FirstPart(group.statistics, rewards, companions)
         if group.first_part is not None:
-            batch.baselines |= _compute_split_baselines(
-                state, group, group.first_part, members, prior
-            )
+            _add_split_baselines(state, batch, group, group.first_part, members, prior)
         elif has_prior and prior.count:
             baseline = _build_baseline(statistics, prior)
             for sample in members:
                 batch.baselines[sample.sample_id] = baseline
-        if statistics.count != len(members) or group.fixed_baseline is not None:
-            statistics = add_rewards(_NO_REWARDS, [sample.reward for sample in members])
-        add_set_rewards(batch.set_rewards, key, statistics)
+        key_rewards = set_rewards[key]
+        for sample in members:
+            key_rewards.append(sample.reward)
+    for key, key_rewards in set_rewards.items():
+        add_set_rewards(batch.set_rewards, key, add_rewards(_NO_REWARDS, key_rewards))
 
 
 def discard_unsealed_first_part(state: CellState, group: Group) -> None:
@@ -61,39 +64,38 @@ def discard_unsealed_first_part(state: CellState, group: Group) -> None:
         group.first_part = None
 
 
-def _compute_split_baselines(
+def _add_split_baselines(
     state: CellState,
+    batch: BatchContents,
     group: Group,
     first_part: FirstPart,
     members: list[Sample],
     prior: GroupStatistics,
-) -> dict[int, Baseline]:
-    rewards = {
-        task_id: reward
-        for task_id, (worker_id, reward) in first_part.rewards.items()
-        if state.workers[worker_id].ban_index is None
-    }
-    companions = add_rewards(first_part.consumed, rewards.values())
-    settings, baselines = state.settings, {}
+) -> None:
+    rewards, companions, workers = first_part.rewards, first_part.companions, state.workers
+    for worker_id, _ in rewards.values():
+        if workers[worker_id].ban_index is not None:
+            rewards = {k: each for k, each in rewards.items() if workers[each[0]].ban_index is None}
+            companions = add_rewards(first_part.consumed, [each[1] for each in rewards.values()])
+            break
+    settings = state.settings
     # Without context, late members are lost, and a prior rewards length on hard problems. So only
     # a sample that has no companion, and otherwise no gradient, gets it then.
     sufficient_count = len(group.holder_ids)
-    if settings.context_lag_limit <= settings.max_lag:
-        sufficient_count = min(sufficient_count, 2)
+    if sufficient_count > 2 and settings.context_lag_limit <= settings.max_lag:
+        sufficient_count = 2
     for sample in members:
-        is_included = sample.task_id in rewards and rewards[sample.task_id] == sample.reward
-        statistics = companions if is_included else add_rewards(companions, [sample.reward])
-        has_prior = (
-            settings.baseline is BaselineKind.PROBLEM_SET or statistics.count < sufficient_count
-        )
-        baselines[sample.sample_id] = _build_baseline(
+        known = rewards.get(sample.task_id)
+        is_included = known is not None and known[1] == sample.reward
+        statistics = companions if is_included else add_rewards(companions, (sample.reward,))
+        has_prior = statistics.count < sufficient_count or settings.baseline is _PROBLEM_SET
+        batch.baselines[sample.sample_id] = _build_baseline(
             statistics, prior if has_prior else _NO_REWARDS
         )
-    return baselines
 
 
 def _build_baseline(statistics: GroupStatistics, prior: GroupStatistics) -> Baseline:
-    merged = merge_statistics(statistics, prior)
+    merged = merge_statistics(statistics, prior) if prior.count else statistics
     return Baseline(merged.count, merged.mean, merged.squared_deviation_sum, prior.count)
 
 

@@ -117,10 +117,14 @@ def _count_ready_samples(state: CellState, allow_partial: bool) -> int:
 def _select_samples(state: CellState, command: ClaimSamples) -> list[GroupPart]:
     selected: dict[int, GroupPart] = {}
     selected_count, free_bytes = 0, command.max_bytes
+    find_samples = state.samples.find_all
+    has_stale_samples = any(key < state.min_version for key in state.live_ids_by_version)
     for group, is_optional in _iterate_candidate_groups(state, command.scope):
         if group.group_id in selected:
             continue
-        members = state.select_fresh(state.samples.find_all(group.verified_ids))
+        members = find_samples(group.verified_ids)
+        if has_stale_samples:
+            members = state.select_fresh(members)
         remaining_capacity = command.max_count - selected_count
         # A group is divided only to reach `min_count`.
         would_divide = is_optional or len(members) > remaining_capacity

@@ -43,6 +43,9 @@ def record_rewards(
 
 
 def list_other_members(state: CellState, group: Group, members: list[Sample]) -> list[Sample]:
+    """`members` are claimed."""
+    if not group.verified_ids and len(members) == group.claimed_count:
+        return []
     member_ids = {sample.sample_id for sample in members}
     holders = state.samples.find_all([i for i in group.holder_ids if i and i not in member_ids])
     return [

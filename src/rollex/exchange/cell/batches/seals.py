@@ -8,9 +8,9 @@ from collections.abc import Container
 
 from msgspec.structs import asdict
 
-from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.batches.baselines import add_baselines, discard_unsealed_first_part
 from rollex.exchange.cell.batches.claims import check_epoch, describe_samples, list_claimed_samples
+from rollex.exchange.cell.batches.credits import credit_samples
 from rollex.exchange.cell.batches.rewards import compute_statistics, is_split, record_rewards
 from rollex.exchange.cell.batches.signal_gaps import record_signal
 from rollex.exchange.cell.batches.state import AbortAction
@@ -22,10 +22,8 @@ from rollex.exchange.cell.lifecycle import (
     consume_members,
     verify_samples,
 )
-from rollex.exchange.cell.retention.archive import release_consumed_samples
 from rollex.exchange.cell.scheduling.admission import count_excess_waiting_samples
 from rollex.exchange.cell.scheduling.leases import discard_sample
-from rollex.exchange.cell.scheduling.placement import count_lengths
 from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.scheduling.task_limit import record_backlog
 from rollex.exchange.cell.state import CellState, increment_count
@@ -86,21 +84,21 @@ def resolve_all_batches(state: CellState, committed_ids: Container[BatchId]) -> 
 
 def consume_committed_samples(state: CellState, limit: int) -> bool:
     """Consume up to `limit` samples of committed batches, and return whether any remain."""
-    while state.batches.consumed_offsets and limit > 0:
-        batch_id, start = next(iter(state.batches.consumed_offsets.items()))
+    offsets = state.batches.consumed_offsets
+    while offsets and limit > 0:
+        batch_id, start = next(iter(offsets.items()))
         batch = state.batches.committed_batches[batch_id]
         sample_ids = batch.sample_ids[start : start + limit]
-        for sample_id in sample_ids:
-            if (
-                action := state.batches.prepared_ids.pop(sample_id)
-            ) and action is AbortAction.EXCLUDE:
+        actions = [*map(state.batches.prepared_ids.pop, sample_ids)]
+        for sample_id, action in zip(sample_ids, actions, strict=True) if any(actions) else ():
+            if action is AbortAction.EXCLUDE:
                 _get_last_ban(state, state.samples[sample_id]).consumed_count += 1
         consume_batch(state, batch, sample_ids)
-        state.batches.consumed_offsets[batch_id] = start + len(sample_ids)
-        if state.batches.consumed_offsets[batch_id] == len(batch.sample_ids):
-            del state.batches.consumed_offsets[batch_id]
+        offsets[batch_id] = start + len(sample_ids)
+        if offsets[batch_id] == len(batch.sample_ids):
+            del offsets[batch_id]
         limit -= len(sample_ids)
-    return bool(state.batches.consumed_offsets)
+    return bool(offsets)
 
 
 def abort_batch(state: CellState, batch_id: BatchId) -> None:
@@ -155,13 +153,18 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
         # A batch that was aborted after the suspicion has made its samples verified again.
         hold_suspected_samples(state, claimed)
     selected: list[Sample] = []
-    statistics, parts = {}, []
+    statistics, parts, excess_count = {}, [], count_excess_waiting_samples(state)
     for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):
         if group.contested_ids and len(members) < group.unfinished_count:
             members = _withhold_contested_samples(state, group, members, request)
         baseline = compute_statistics(state, group, members)
-        if is_split(group, baseline) and _can_wait(state, members, request):
+        if (
+            excess_count + len(members) <= 0
+            and is_split(group, baseline)
+            and _can_wait(state, members, request)
+        ):
             verify_samples(state, members)
+            excess_count = count_excess_waiting_samples(state)
         elif members:
             selected += members
             parts.append((group, members))
@@ -184,24 +187,7 @@ def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int])
         record_rewards(state, group, members, batch.statistics[group.group_id])
         record_signal(state, group, members, batch)
     consume_members(state, parts, samples)
-    _credit_samples(state, samples)
-
-
-def release_covered_batches(state: CellState, limit: int) -> bool:
-    """Unpin payloads that no learner can need again, and return whether any remain.
-
-    It stops after the batch that reaches `limit`. Only a batch larger than `limit` is split.
-    """
-    released_count = 0
-    while state.retention.covered_batches and released_count < limit:
-        remaining_ids = state.retention.covered_batches[0].sample_ids
-        sample_ids = remaining_ids[:limit]
-        del remaining_ids[:limit]
-        if not remaining_ids:
-            del state.retention.covered_batches[0]
-        released_count += len(sample_ids)
-        release_consumed_samples(state, sample_ids)
-    return bool(state.retention.covered_batches)
+    credit_samples(state, samples)
 
 
 def _complete_batch(state: CellState, batch_id: BatchId) -> None:
@@ -253,11 +239,17 @@ def _withhold_contested_samples(
 
 
 def _group_samples(state: CellState, samples: list[Sample]) -> list[GroupPart]:
-    group_size = state.settings.group_size
-    members: dict[int, list[Sample]] = {}
+    """A claim lists a group's members together, so most need no lookup."""
+    groups, group_size = state.scheduling.groups, state.settings.group_size
+    parts: dict[int, GroupPart] = {}
+    members: list[Sample] = []
+    last_group_id = -1
     for sample in samples:
-        members.setdefault(sample.task_id // group_size, []).append(sample)
-    return [(state.scheduling.groups[group_id], samples) for group_id, samples in members.items()]
+        if (group_id := sample.task_id // group_size) != last_group_id:
+            last_group_id = group_id
+            members = parts.setdefault(group_id, (groups[group_id], []))[1]
+        members.append(sample)
+    return [*parts.values()]
 
 
 def _can_wait(state: CellState, members: list[Sample], request: SealRequest) -> bool:
@@ -269,34 +261,3 @@ def _can_wait(state: CellState, members: list[Sample], request: SealRequest) -> 
         sample.has_version(state.version - max_lag) for sample in members
     )
     return not is_last_fresh_step and count_excess_waiting_samples(state) + len(members) <= 0
-
-
-def _credit_samples(state: CellState, samples: list[Sample]) -> None:
-    """Add consumed samples to the totals of the step, the run, their workers and their accounts."""
-    step, totals = state.batches.step, state.totals
-    token_counts = [sample.token_count for sample in samples]
-    count_lengths(state, token_counts, is_trained=True)
-    token_count, reward_sum = sum(token_counts), step.reward_sum
-    for sample in samples:
-        lag = state.version - sample.version
-        if sample.context_token_count:
-            token_count -= sample.context_token_count
-            totals.max_observed_context_lag = max(totals.max_observed_context_lag, lag)
-            versions = (segment.version for segment in sample.segments)
-            lag = state.version - next(v for v in versions if v >= state.min_version)
-        if lag >= len(step.lag_counts):
-            step.lag_counts += [0] * (lag + 1 - len(step.lag_counts))
-            totals.max_observed_lag = max(totals.max_observed_lag, lag)
-        step.lag_counts[lag] += 1
-        reward_sum += sample.reward or 0.0
-        worker = state.workers[sample.worker_id]
-        worker.consumed_count += 1
-        account = state.accounts[worker.account]
-        account.consumed_count += 1
-        account.consumed_token_count += sample.token_count
-        if account.consumed_token_count > state.leaderboard_threshold:
-            state.leaderboard[worker.account] = account.consumed_token_count
-    trim_leaderboard(state)
-    step.token_count += token_count
-    step.reward_sum = reward_sum
-    totals.consumed_token_count += token_count

@@ -21,13 +21,12 @@ def record_signal(
     step, statistics = state.batches.step, batch.statistics[group.group_id]
     baselines = batch.baselines
     if members[0].sample_id in baselines:
-        step.zero_signal_count += sum(
-            baselines[sample.sample_id].squared_deviation_sum == 0
-            and baselines[sample.sample_id].mean == sample.reward
-            for sample in members
-        )
+        for sample in members:
+            own = baselines[sample.sample_id]
+            if not own.squared_deviation_sum and own.mean == sample.reward:
+                step.zero_signal_count += 1
     elif statistics.squared_deviation_sum == 0:
-        step.zero_signal_count += sum(sample.reward == statistics.mean for sample in members)
+        step.zero_signal_count += [sample.reward for sample in members].count(statistics.mean)
     if step.has_signal:
         return
     if statistics.count > 1:

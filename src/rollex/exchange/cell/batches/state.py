@@ -20,6 +20,8 @@ class FirstPart(Struct, array_like=True, gc=False):
     consumed: GroupStatistics
     # The others' workers and rewards, by task ID.
     rewards: dict[int, tuple[int, float | None]]
+    # Of all those members, which applies while none of the workers is banned.
+    companions: GroupStatistics
 
 
 class AbortAction(IntEnum):

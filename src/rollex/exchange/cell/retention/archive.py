@@ -1,10 +1,12 @@
 """Moves terminal samples out of memory, a page of consecutive IDs at a time."""
 
+from collections import Counter
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import islice
 
+from rollex.exchange.blobs import add_payloads
 from rollex.exchange.cell.retention.volumes import find_page_address
-from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.state import CellState, increment_count
 from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
@@ -13,6 +15,9 @@ from rollex.protocol.queries import ListFinishedPages, ReadLocalSamples, ReadSam
 from rollex.protocol.samples import EXPORTABLE_STATES, Sample, SampleState, get_page_index
 
 _CONSUMED = SampleState.CONSUMED
+# Unpinning a bundle costs as much as adding this many samples to `released_payloads`.
+_TOTALLED_SAMPLES_PER_BUNDLE = 4
+_MAX_RELEASED_BUNDLES = 32_768
 
 
 def register_sample(state: CellState, sample: Sample, page_index: int) -> None:
@@ -27,15 +32,41 @@ def release_sample(state: CellState, sample: Sample) -> None:
     """Record that neither `sample` nor its payload is needed for training any more."""
     if sample.payload_digest:
         is_exportable = sample.state in EXPORTABLE_STATES
-        state.blobs.unpin_payloads([sample], state.time_ms, retain=is_exportable)
+        state.blobs.unpin_payloads(add_payloads({}, [sample]), state.time_ms, retain=is_exportable)
     _release_references(state, get_page_index(sample.sample_id), 1)
 
 
-def release_consumed_samples(state: CellState, sample_ids: list[int]) -> None:
-    """Like `release_sample` for each, in order."""
-    state.blobs.unpin_payloads(state.samples.find_all(sample_ids), state.time_ms, retain=True)
-    for page_index, repeats in groupby(map(get_page_index, sample_ids)):
-        _release_references(state, page_index, len(list(repeats)))
+def release_covered_batches(state: CellState, limit: int) -> bool:
+    """Unpin payloads that no learner can need again, and return whether any remain.
+
+    A bundle's samples are in many batches, so all are totalled before `limit` bundles are unpinned.
+    """
+    retention, free_count = state.retention, _TOTALLED_SAMPLES_PER_BUNDLE * limit
+    payloads, page_counts = retention.released_payloads, retention.released_page_counts
+    while retention.covered_batches and free_count > 0 and not retention.is_unpinning:
+        remaining_ids = retention.covered_batches[0].sample_ids
+        sample_ids = remaining_ids[:free_count]
+        del remaining_ids[:free_count]
+        if not remaining_ids:
+            del retention.covered_batches[0]
+        free_count -= len(sample_ids)
+        retention.released_sample_count += len(sample_ids)
+        add_payloads(payloads, state.samples.find_all(sample_ids))
+        for page_index, count in Counter(map(get_page_index, sample_ids)).items():
+            increment_count(page_counts, page_index, count)
+        is_full = len(payloads) >= _MAX_RELEASED_BUNDLES
+        retention.is_unpinning = is_full or not retention.covered_batches
+    if not retention.is_unpinning:
+        return bool(retention.covered_batches)
+    unpinned = {digest: payloads.pop(digest) for digest in [*islice(payloads, limit)]}
+    retention.released_sample_count -= sum([count for count, _ in unpinned.values()])
+    state.blobs.unpin_payloads(unpinned, state.time_ms, retain=True)
+    if not payloads:
+        retention.is_unpinning = False
+        # A page is archived only after its payloads are retained.
+        for page_index in [*page_counts]:
+            _release_references(state, page_index, page_counts.pop(page_index))
+    return bool(payloads or retention.covered_batches)
 
 
 def _release_references(state: CellState, page_index: int, count: int) -> None:

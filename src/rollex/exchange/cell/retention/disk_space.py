@@ -24,13 +24,10 @@ def count_free_bytes(state: CellState) -> float:
 
 def count_available_bytes(state: CellState) -> float:
     """Return the free space once backups and uploads have ended. Nothing is evicted for those."""
-    files, batches = (
-        state.retention.file_use,
-        (*state.retention.covered_batches, *state.retention.backup_batches.values()),
-    )
-    covered_bytes = (
-        sum(len(batch.sample_ids) for batch in batches) * state.retention.mean_payload_size
-    )
+    retention, files = state.retention, state.retention.file_use
+    batches = (*retention.covered_batches, *retention.backup_batches.values())
+    count = retention.released_sample_count + sum(len(batch.sample_ids) for batch in batches)
+    covered_bytes = count * retention.mean_payload_size
     transient_bytes = covered_bytes + files.upload_bytes + files.reader_bytes
     return _count_unused_bytes(state) + transient_bytes - files.reserved_bytes
 

@@ -2,13 +2,14 @@
 
 from msgspec import Struct, field
 
+from rollex.exchange.blobs import PayloadTotals
 from rollex.exchange.uploads import FileUse
 from rollex.protocol.batches import BatchContents, BatchId
 from rollex.protocol.volumes import Volume
 
 
 class RetentionState(Struct):
-    # Moving averages over the whole fleet.
+    # A moving average over the whole fleet.
     mean_payload_size: float = 0.0
     # Per page, the IDs that are unissued, not terminal, or consumed after the checkpoint.
     page_reference_counts: dict[int, int] = {}
@@ -25,6 +26,12 @@ class RetentionState(Struct):
 
     # Batches that the checkpoint covers, whose payloads are still pinned.
     covered_batches: list[BatchContents] = []
+    # The pinned samples that have left `covered_batches`: by blob, by page and in all.
+    released_payloads: PayloadTotals = {}
+    released_page_counts: dict[int, int] = {}
+    released_sample_count: int = 0
+    # No more are added until those are unpinned.
+    is_unpinning: bool = False
     # Batches that a checkpoint covers, and that a running backup needs.
     backup_batches: dict[BatchId, BatchContents] = {}
 

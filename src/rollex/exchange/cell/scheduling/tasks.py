@@ -116,17 +116,15 @@ def finish_tasks(state: CellState, group: Group, count: int) -> None:
 
 def update_completeness(state: CellState, group: Group) -> None:
     """Keep `complete_groups` and the flag true for `group`, without changing its position."""
-    count, group_id = len(group.verified_ids), group.group_id
+    batches, count, group_id = state.batches, len(group.verified_ids), group.group_id
     is_waiting = count > 0
     if count and count + group.claimed_count == group.unfinished_count:
         is_waiting = False
-        state.batches.complete_sample_count += count - state.batches.complete_groups.get(
-            group_id, 0
-        )
-        state.batches.complete_groups[group_id] = count
-    elif group_id in state.batches.complete_groups:
-        state.batches.complete_sample_count -= state.batches.complete_groups.pop(group_id)
-    state.batches.waiting_group_flags[group_id - state.batches.first_flagged_group_id] = is_waiting
+        batches.complete_sample_count += count - batches.complete_groups.get(group_id, 0)
+        batches.complete_groups[group_id] = count
+    elif group_id in batches.complete_groups:
+        batches.complete_sample_count -= batches.complete_groups.pop(group_id)
+    batches.waiting_group_flags[group_id - batches.first_flagged_group_id] = is_waiting
 
 
 def iterate_waiting_groups(state: CellState) -> Iterator[Group]:

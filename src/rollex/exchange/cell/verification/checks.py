@@ -65,7 +65,7 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
     hosts = tuple(sorted(voted_hosts)), tuple(sorted(failed_hosts))
     key = QueueKey(check.kind, is_disputed, *hosts, len(check.exits), tuple(holder_ids))
     if is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased):
-        state.verification.delayed_checks.setdefault(CheckId(is_audit, sample_id), state.time_ms)
+        state.verification.delayed_checks.setdefault((is_audit, sample_id), state.time_ms)
     if is_leased or key != check.queue_key:
         _dequeue_check(state, is_audit, sample_id, check)
         if not is_leased:
@@ -79,7 +79,7 @@ def remove_check(state: CellState, is_audit: bool, sample_id: int) -> None:
     if check.queue_key is not None:
         _dequeue_check(state, is_audit, sample_id, check)
     if verification.delayed_checks:
-        verification.delayed_checks.pop(CheckId(is_audit, sample_id), None)
+        verification.delayed_checks.pop((is_audit, sample_id), None)
     if (sample := check.sample) is None:
         return
     state.blobs.unpin(sample.blob_digest, state.time_ms, retain=False)

@@ -144,7 +144,7 @@ class VerificationState(Struct):
     # By worker ID, its checks with `is_suspected`. None of its samples is verified.
     suspicions: dict[int, list[CheckId]] = {}
     # The checks that have had a vote, an exit or an expired lease, with the time of the first.
-    delayed_checks: dict[CheckId, int] = {}
+    delayed_checks: dict[tuple[bool, int], int] = {}
     # By worker ID.
     undecided_checks: dict[int, UndecidedChecks] = {}
 
