@@ -12,6 +12,7 @@ from rollex.exchange.cell import accounts, bans, reports
 from rollex.exchange.cell.scheduling.leases import abandon_sample
 from rollex.exchange.cell.scheduling.sessions import end_session
 from rollex.exchange.cell.scheduling.state import LeaseLoss
+from rollex.exchange.cell.state import CellState
 from rollex.exchange.root.cells import find_usable_cells
 from rollex.exchange.root.state import MoveSuspension
 from rollex.exchange.state import State
@@ -55,8 +56,7 @@ def finish_moves(state: State) -> None:
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.scheduling.step_duration_ms, _MIN_STALLED_STEP_MS)
     is_stalled = cell.time_ms - cell.batches.step.started_at_ms >= stall_ms
-    checks = chain(cell.verification.audits.values(), cell.verification.rescores.values())
-    checked_ids = {check.worker_id for check in checks} if moves else ()
+    checked_ids: set[int] | None = None
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         suspension = state.root.move_suspensions.get(name)
@@ -71,9 +71,9 @@ def finish_moves(state: State) -> None:
                 moves[name] = index
         elif index not in usable_cells:
             _suspend_move(state, name, index)
-        elif not any(
-            cell.workers[key].sample_ids or key in checked_ids for key in account.worker_ids
-        ):
+        elif not any(cell.workers[key].sample_ids for key in account.worker_ids) and (
+            checked_ids := checked_ids or _find_checked_worker_ids(cell)
+        ).isdisjoint(account.worker_ids):
             transfer_account(state, account, index)
         elif not is_stalled:
             moves[name] = index
@@ -81,6 +81,11 @@ def finish_moves(state: State) -> None:
             _suspend_move(state, name, index)
         if name not in moves:
             state.root.move_suspensions.pop(name, None)
+
+
+def _find_checked_worker_ids(cell: CellState) -> set[int]:
+    checks = chain(cell.verification.audits.values(), cell.verification.rescores.values())
+    return {check.worker_id for check in checks}
 
 
 def forward_ban(state: State, ban: Ban) -> None:

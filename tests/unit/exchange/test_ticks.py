@@ -2,7 +2,9 @@
 
 import msgspec
 
+from rollex.exchange.blobs import BlobState
 from rollex.protocol.commands import Tick, decode_command
+from rollex.protocol.limits import CHECK_LEASE_MS
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings
@@ -40,6 +42,30 @@ def test_read_of_a_stale_sample_waits_for_the_tick_that_expires_it():
     harness.apply(Tick())
     assert harness.exchange.is_ready(query)
     assert harness.exchange.query(query)[0].state is SampleState.EXPIRED
+
+
+def test_limit_bounds_the_expiry_of_check_leases():
+    harness = Harness()
+    harness.add_volunteer().submit_samples(40)
+    harness.take_checks()
+    harness.time_ms += CHECK_LEASE_MS + 1
+    assert count_busy_ticks(harness, 8) == 2
+    assert len(harness.take_checks(verifier_id=2).rescores) == 40
+
+
+def test_bundle_is_unpinned_once_for_all_batches_of_a_checkpoint():
+    harness = Harness()
+    volunteer = harness.add_volunteer()
+    harness.reveal_bundle([*map(volunteer.create_reveal, volunteer.request_grant(20).leases)])
+    harness.verify_all()
+    digest = harness.state.samples[1].bundle_digest
+    for _ in range(4):
+        harness.consume(max_count=5)
+    harness.publish()
+    while harness.apply(Tick(1)):
+        assert harness.state.blobs.extra_pin_counts[digest] == 19
+        check_invariants(harness.state)
+    assert harness.state.blobs.get_state(digest) is BlobState.KEPT
 
 
 def test_limit_bounds_the_expiry_of_sessions():

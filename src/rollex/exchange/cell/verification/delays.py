@@ -1,7 +1,7 @@
 """What admission control and operators learn of checks that wait."""
 
 from collections.abc import Iterator
-from itertools import chain, takewhile
+from itertools import chain, islice, takewhile
 
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
 from rollex.exchange.cell.state import CellState
@@ -13,6 +13,8 @@ from rollex.protocol.queries import PoolStatus
 _MIN_BACKLOG_AGE_MS = 5_000
 # Verifiers may hold too few rescores to delay half of a large fleet.
 _MAX_DELAYED_WORKERS = 128
+# The groups behind any further ones count toward the task limit.
+_MAX_LONG_CHECKS = 1024
 _MIN_LONG_AUDIT_MS = 500
 _LONG_AUDIT_TO_LATENCY_RATIO = 4
 _LATENCY_SMOOTHING = 1 / 16
@@ -125,10 +127,11 @@ def _update_delayed_workers(state: CellState) -> None:
     delayed = takewhile(lambda item: item[1] < cutoff_ms, verification.delayed_checks.items())
     worker_ids = {
         verification.get_checks(is_audit)[sample_id].worker_id: None
-        for (is_audit, sample_id), _ in delayed
+        for (is_audit, sample_id), _ in islice(delayed, _MAX_LONG_CHECKS)
     }
     for verifier in verification.verifiers.values():
-        for sample_id in _iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms):
+        long_ids = _iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms)
+        for sample_id in islice(long_ids, max(0, _MAX_LONG_CHECKS - len(worker_ids))):
             if (check := verification.audits.get(sample_id)) is not None:
                 worker_ids[check.worker_id] = None
     group_ids = {

@@ -1,6 +1,6 @@
 """Takes checks back from verifiers that make no progress, or that have exited."""
 
-from itertools import takewhile
+from itertools import islice, takewhile
 
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.audits import start_requested_audit
@@ -15,19 +15,28 @@ _REMEMBERED_VERIFIER_COUNT = 1024
 _MAX_EXIT_COUNT = max(CHECK_LIMITS_BY_EXIT_COUNT)
 
 
-def expire_assignments(state: CellState) -> None:
-    """The holder of an expired lease keeps the check too, so a slow one still finishes."""
+def expire_assignments(state: CellState, limit: int) -> bool:
+    """Requeue about `limit` checks, or those of one verifier; return whether the limit was reached.
+
+    The holder of an expired lease keeps the check too, so a slow one still finishes.
+    """
     verification, cutoff_ms = state.verification, state.time_ms - CHECK_LEASE_MS
     for verifier_id, verifier in list(verification.verifiers.items()):
+        if limit <= 0:
+            break
         if state.time_ms - verifier.last_seen_ms > _VERIFIER_TIMEOUT_MS:
+            limit -= sum(len(each.assigned_at_ms) for each in verifier.assignments)
             remove_verifier(state, verifier_id, has_crashed=True)
             continue
         for is_audit in (False, True):
             times_ms = verifier.assignments[is_audit].renewed_at_ms
-            for sample_id, _ in list(takewhile(lambda item: item[1] < cutoff_ms, times_ms.items())):
+            expired = takewhile(lambda item: item[1] < cutoff_ms, times_ms.items())
+            for sample_id, _ in list(islice(expired, limit)):
+                limit -= 1
                 del times_ms[sample_id]
                 if (check := verification.get_checks(is_audit).get(sample_id)) is not None:
                     update_queue(state, is_audit, sample_id, check)
+    return limit <= 0
 
 
 def remove_verifier(state: CellState, verifier_id: int, *, has_crashed: bool) -> None:

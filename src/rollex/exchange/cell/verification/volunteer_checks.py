@@ -84,13 +84,12 @@ def cancel_late_volunteer_checks(state: CellState) -> None:
             cancel_volunteer_check(state, sample_id)
 
 
-def cancel_overdue_volunteer_checks(state: CellState) -> None:
+def cancel_overdue_volunteer_checks(state: CellState, limit: int) -> None:
     """A check holds its worker's later samples, so it can stop the versions that would end it."""
     timeout_ms = max(
         _MIN_CHECK_TIMEOUT_MS, _TIMEOUT_TO_SAMPLE_TIME_RATIO * state.scheduling.mean_sample_ms
     )
-    while state.verification.volunteer_checks:
-        sample_id, check_id = next(iter(state.verification.volunteer_checks.items()))
+    for sample_id, check_id in list(islice(state.verification.volunteer_checks.items(), limit)):
         if state.time_ms - state.samples[check_id].leased_at_ms <= timeout_ms:
             return
         cancel_volunteer_check(state, sample_id)
