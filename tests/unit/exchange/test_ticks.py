@@ -46,25 +46,26 @@ def test_read_of_a_stale_sample_waits_for_the_tick_that_expires_it():
 
 def test_limit_bounds_the_expiry_of_check_leases():
     harness = Harness()
-    harness.add_volunteer().submit_samples(40)
+    harness.add_volunteer().submit_samples(70)
     harness.take_checks()
     harness.time_ms += CHECK_LEASE_MS + 1
-    assert count_busy_ticks(harness, 8) == 2
-    assert len(harness.take_checks(verifier_id=2).rescores) == 40
+    assert count_busy_ticks(harness, 16) == 2
+    assert len(harness.take_checks(verifier_id=2).rescores) == 70
 
 
 def test_bundle_is_unpinned_once_for_all_batches_of_a_checkpoint():
     harness = Harness()
-    volunteer = harness.add_volunteer()
-    harness.reveal_bundle([*map(volunteer.create_reveal, volunteer.request_grant(20).leases)])
+    volunteers = [harness.add_volunteer() for _ in range(2)]
+    harness.reveal_bundle([v.create_reveal(v.take_lease()) for v in volunteers * 50])
     harness.verify_all()
     digest = harness.state.samples[1].bundle_digest
     for _ in range(4):
-        harness.consume(max_count=5)
+        harness.consume(max_count=25)
     harness.publish()
-    while harness.apply(Tick(1)):
-        assert harness.state.blobs.extra_pin_counts[digest] == 19
-        check_invariants(harness.state)
+    assert harness.apply(Tick(16))
+    assert harness.state.blobs.extra_pin_counts[digest] == 99
+    check_invariants(harness.state)
+    assert count_busy_ticks(harness, 16) == 0
     assert harness.state.blobs.get_state(digest) is BlobState.KEPT
 
 
