@@ -203,7 +203,7 @@ async def _find_missing_blobs(clients: Clients, states: list[State]) -> dict[byt
                 if digest in state.cell.blobs.permanent:
                     missing[digest] = "files of sample records, problems or ban evidence"
                 elif digest in payloads:
-                    missing[digest] = "payloads"
+                    missing[digest] = "bundles of payloads"
                 else:
                     missing[digest] = "chunks of weights or checkpoints"
     return missing

@@ -22,6 +22,9 @@ COMMITMENT_PREFIX_BYTES = 4
 _DELTA_COLUMN_INDEXES = [
     Sample.__struct_fields__.index(name) for name in ("sample_id", "task_id", "leased_at_ms")
 ]
+_STATE_INDEX, _BUNDLE_INDEX, _OFFSET_INDEX = map(
+    Sample.__struct_fields__.index, ("state", "bundle_digest", "payload_offset")
+)
 _MAX_COLUMN_BYTES = 16 * 2**20
 
 
@@ -44,6 +47,21 @@ def decode_page(data: bytes) -> list[Sample]:
         return msgspec.convert(list(zip(*columns, strict=True)), list[Sample])
     except (msgspec.MsgspecError, zstandard.ZstdError, ValueError, TypeError, IndexError) as error:
         raise CorruptDataError(f"an archive page does not parse: {error}") from error
+
+
+def drop_payload_locations(data: bytes) -> bytes:
+    """Rewrite a page whose payloads are deleted or merged. Ban evidence keeps its location."""
+    if data[:1] != bytes([PAGE_FORMAT]):
+        return data
+    frames = msgpack.decode(data[1:], type=list[bytes])
+    if len(frames) <= _OFFSET_INDEX:
+        return data
+    are_kept = [state == SampleState.EXCLUDED for state in _decode_column(frames[_STATE_INDEX])]
+    for index, default in ((_BUNDLE_INDEX, b""), (_OFFSET_INDEX, 0)):
+        pairs = zip(_decode_column(frames[index]), are_kept, strict=True)
+        column = [value if is_kept else default for value, is_kept in pairs]
+        frames[index] = zstandard.compress(msgpack.encode(column))
+    return data[:1] + msgpack.encode(frames)
 
 
 def reduce_record(sample: Sample) -> Sample:

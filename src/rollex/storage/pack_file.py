@@ -23,6 +23,7 @@ from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
 from rollex.storage.missing_files import check_file_linked
 from rollex.storage.page_cache import MAX_CACHED_READ_BYTES, PageCacheReader
+from rollex.transport.frames import allocate_buffer
 
 PACK_FORMAT = 2
 BLOCK_BYTES = 4096
@@ -48,7 +49,7 @@ class Location(Struct, gc=False):
         """Like `read_blob`, but return None rather than raise an error or wait for the disk."""
         if self.size > MAX_CACHED_READ_BYTES:
             return None
-        data = memoryview(bytearray(self.size))
+        data = allocate_buffer(self.size)
         is_read = cache.read_into(self.pack.descriptor, data, self.offset)
         return self._verify_blob(digest, data) if is_read else None
 

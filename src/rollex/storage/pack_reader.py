@@ -10,6 +10,7 @@ from rollex.storage.blob_ranges import BlobRange, RangeStatus
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
 from rollex.storage.page_cache import PageCacheReader
+from rollex.transport.frames import allocate_buffer
 
 
 class ReadResult(Struct):
@@ -74,24 +75,12 @@ class PackReader:
         The whole blob is read and tested only with `tests_checksums`, or if it is small and a range
         is not cached.
         """
-        reply = memoryview(bytearray(len(ranges) + sum([size for _, _, size in ranges])))
+        reply = allocate_buffer(len(ranges) + sum([size for _, _, size in ranges]))
+        reply[: len(ranges)] = bytes([RangeStatus.FOUND]) * len(ranges)
         end, whole_digest, whole = len(ranges), b"", ReadResult(0)
         for index, (digest, offset, size) in enumerate(ranges):
-            target, location = reply[end : end + size], self._directory.find_location(digest)
-            if not (
-                location is not None
-                and not tests_checksums
-                and offset + size <= location.size
-                and (
-                    self._cache.read_into(
-                        location.pack.descriptor, target, location.offset + offset
-                    )
-                    or (
-                        location.size > MAX_READ_BYTES
-                        and await _read_range(location, offset, target)
-                    )
-                )
-            ):
+            target = reply[end : end + size]
+            if tests_checksums or not await self._read_untested(digest, offset, target):
                 if digest != whole_digest:
                     whole_digest, whole = digest, await self.read_blobs([digest])
                 if not whole.blobs or offset + size > len(whole.blobs[0].data):
@@ -101,6 +90,15 @@ class PackReader:
                 target[:] = memoryview(whole.blobs[0].data)[offset : offset + size]
             end += size
         return reply[:end]
+
+    async def _read_untested(self, digest: bytes, offset: int, target: memoryview) -> bool:
+        """Return whether `target` is filled. Reading a small blob whole caches its other ranges."""
+        location = self._directory.find_location(digest)
+        if location is None or offset + len(target) > location.size:
+            return False
+        if self._cache.read_into(location.pack.descriptor, target, location.offset + offset):
+            return True
+        return location.size > MAX_READ_BYTES and await _read_range(location, offset, target)
 
     async def _read_from_disk(
         self, requests: list[tuple[bytes, Location]], result: ReadResult

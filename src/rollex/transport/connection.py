@@ -33,8 +33,8 @@ from rollex.transport.security import Security, Side
 
 NONCE_BYTES = 16
 HANDSHAKE_TIMEOUT_S = 10.0
-# Each buffer would start a TLS record, which costs both ends more than a copy of the buffer does.
-MAX_JOINED_BYTES = 2**20
+# Each buffer would start a TLS record, which costs both ends more than a copy of this size does.
+MAX_JOINED_BYTES = 64 * 2**10
 
 _proof_decoder = msgspec.msgpack.Decoder(tuple[Role, str, list[bytes]])
 _logger = logging.getLogger(__name__)

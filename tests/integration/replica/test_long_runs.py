@@ -21,7 +21,7 @@ from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import reduce_record
 from rollex.protocol.queries import GetCompaction, GetStatus
 from rollex.protocol.settings import RetentionSettings
-from tests.support.exchange import Harness
+from tests.support.exchange import Harness, create_bundle
 from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
 from tests.support.waiting import wait_until
 
@@ -54,6 +54,21 @@ class Run:
             volunteer.reveal(lease, token_count=1, **fields)
         harness.verify_all()
         assert len(harness.consume()) == STEP_SAMPLE_COUNT
+        await self.finish_step()
+
+    def reveal_bundle(self, leases):
+        reveals, payloads = [], [self.payloads[lease.sample_id] for lease in leases]
+        for lease, data in zip(leases, payloads, strict=True):
+            fields = {"payload_digest": compute_digest(data), "payload_size": len(data)}
+            worker_id = self.harness.state.samples[lease.sample_id].worker_id
+            reveals.append(
+                self.volunteer.create_reveal(lease, "", 1, worker_id=worker_id, **fields)
+            )
+        self.clients.blobs.blobs[create_bundle(reveals).bundle_digest] = b"".join(payloads)
+        assert not self.harness.reveal_bundle(reveals)
+
+    async def finish_step(self):
+        harness, stores = self.harness, self.clients.blobs
         harness.publish()
         for _ in range(2):
             harness.advance_time()
@@ -97,6 +112,30 @@ async def test_retention_settings_alone_decide_which_payloads_can_be_exported():
         old_payloads = (await run.read_payloads())[:-STEP_SAMPLE_COUNT]
         assert set(old_payloads) == {None, b"shared"}
         assert not blobs.bundles
+
+
+async def test_payloads_stay_exportable_if_their_bundles_span_pages(monkeypatch):
+    monkeypatch.setattr(volumes, "MAX_VOLUME_PAGES", 2)
+    async with open_run() as run:
+        harness, leases = run.harness, []
+        for _ in range(2 * SAMPLES_PER_ARCHIVE_PAGE // 64):
+            leases += harness.add_volunteer(slot_count=64).request_grant(64).leases
+        assert len(leases) == 2 * SAMPLES_PER_ARCHIVE_PAGE
+        run.payloads = {lease.sample_id: b"payload %d" % lease.sample_id for lease in leases}
+        for index in range(64):
+            run.reveal_bundle(leases[index::64])
+        harness.verify_all()
+        sample_ids = sorted(harness.claim_samples()[0] + harness.claim_samples()[0])
+        # The second page's release retains every bundle again, after the first page is archived.
+        for start in (0, SAMPLES_PER_ARCHIVE_PAGE):
+            harness.seal_samples(sample_ids[start : start + SAMPLES_PER_ARCHIVE_PAGE])
+            await run.finish_step()
+        retention = replace(harness.state.settings.retention, max_unbundled_payloads=1)
+        harness.exchange.state.root.settings = replace(harness.state.settings, retention=retention)
+        for _ in range(4):
+            await run.train_step()
+        assert harness.state.retention.volumes
+        assert await run.read_payloads() == list(run.payloads.values())
 
 
 @pytest.mark.parametrize("payload_limit_mb", [0, 2000])

@@ -11,7 +11,7 @@ from rollex.ledger.client.samples import fetch_page, read_deletable_blobs, read_
 from rollex.ledger.client.staging import Uploader, submit_with_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage, StoreVolume
 from rollex.protocol.errors import CorruptDataError, RollexError
-from rollex.protocol.pages import encode_bundle, encode_page, reduce_record
+from rollex.protocol.pages import drop_payload_locations, encode_bundle, encode_page, reduce_record
 from rollex.protocol.queries import Compaction, GetCompaction
 from rollex.protocol.samples import EXPORTABLE_STATES, Sample
 from rollex.protocol.volumes import decode_page_address, encode_volume
@@ -79,6 +79,7 @@ async def _write_volume(ledger: LedgerClient, blobs: BlobClient, compaction: Com
             raise CorruptDataError(
                 f"no store holds {len(found) - len(pages)} of the pages to merge"
             )
+        pages = await asyncio.to_thread(lambda: list(map(drop_payload_locations, pages)))
     else:
         first_index, pages = volume.first_page_index, []
         for index in range(first_index, volume.end_page_index):
