@@ -34,52 +34,6 @@ def handle_request(state: State, request: Command[Any] | Query[Any]) -> Any:
     return _HOST_HANDLERS[request_type](state, request)
 
 
-def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
-    cell, root = state.cell, state.root
-    match request:
-        case commands.TakeChecks():
-            return assignments.has_checks(cell, request)
-        case commands.JoinSession():
-            return request.token in root.learner_tokens + root.ended_learner_tokens
-        case queries.CountReadySamples() | queries.GetStepPhase() if request.epoch != cell.epoch:
-            return True
-        case queries.GetStepPhase():
-            return root_batches.find_step_phase(root, request.step) >= request.min_phase
-        case queries.CountReadySamples():
-            return claims.has_ready_samples(cell, request)
-        case queries.GetRun():
-            revision = max(root.revision, cell.manifest_revision) if cell.run else 0
-            return revision != request.after_revision
-        case queries.GetRunPosition() if request.required is not None:
-            return updates.get_run_position(cell).has_reached(request.required)
-        case queries.ListMoves():
-            return len(root.moves) != request.known_count
-        case queries.GetCellUpdate():
-            return cells.has_cell_update(root, request)
-        case queries.ListCurrentCells():
-            usable_cells = cells.find_usable_cells(root, cell.time_ms).values()
-            return all(cells.is_cell_current(root, remote) for remote in usable_cells)
-        case queries.IsCheckpointDue():
-            return cells.are_batches_confirmed(root, cell.time_ms)
-        case queries.LocateAccount() | queries.GetEvidenceRoute():
-            return handle_request(state, request) is not None
-        case queries.GetBatch():
-            return request.batch_id not in cell.batches.prepared_batches
-        case queries.HasPreparedSamples():
-            return not bans.has_prepared_samples(cell, request)
-        case queries.ListBanChanges():
-            return bans.has_ban_changes(cell, request)
-        case queries.ListSteps():
-            return cell.version > request.after_version
-        case queries.ReadSamples():
-            return archive.can_read_samples(cell, request)
-        case queries.GetCompaction():
-            return compaction.get_compaction(cell, request) is not None
-        case queries.ListFinishedPages():
-            return bool(cell.retention.finished_page_indexes)
-    return True
-
-
 def _get_run_position(state: State, query: queries.GetRunPosition) -> queries.RunPosition:
     """A cell acknowledges samples only after this read of the root."""
     state.root.check_not_abandoned(query.cell_index)
