@@ -36,7 +36,9 @@ DELIVERY_SHARE_RANGE = 0.03, 0.13
 # The machines of time 0 start evenly within this time.
 START_SPREAD_S = 2.0
 # Timers fire on multiples of this, so that many machines share one wake-up of the process.
-_TICK_S = 0.01
+_TICK_S = 0.025
+# Differs between processes, whose samples would otherwise arrive together.
+_TICK_OFFSET_S = random.uniform(0, _TICK_S)
 
 
 @dataclass(slots=True)
@@ -273,7 +275,7 @@ class ProtocolMachine(ProtocolSession):
             if self._timer is not None:
                 self._timer.cancel()
             self._timer_due_at = due_at
-            delay_s = (max(due_at, now) // _TICK_S + 1.2) * _TICK_S - now
+            delay_s = (max(due_at, now) // _TICK_S + 1.1) * _TICK_S + _TICK_OFFSET_S - now
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
 
     def _handle_timer(self) -> None:
