@@ -5,7 +5,7 @@ from collections import deque
 import pytest
 
 from rollex.ledger.blobstore.repair import REQUEST_BYTES
-from rollex.ledger.blobstore.repair_pacer import RepairPacer
+from rollex.ledger.blobstore.repair_pacer import LOG_STALL_RANGE_S, RepairPacer
 
 STEP_S = 0.002
 DURATION_S = 60
@@ -50,3 +50,14 @@ def test_repair_yields_to_puts_that_fill_the_link_but_does_not_stop():
     repair_share, put_share = simulate_link(2.5e6, 5e6, 0.0)
     assert put_share > 0.85
     assert repair_share > 0.04
+
+
+def test_repair_pauses_for_a_limited_time_while_the_log_stands_still():
+    pacer, (min_stall_s, max_stall_s) = RepairPacer(), LOG_STALL_RANGE_S
+    pacer.record_log_progress(0)
+    assert pacer.can_request(0.9 * min_stall_s)
+    assert not pacer.can_request(1.1 * min_stall_s)
+    pacer.record_log_progress(2)
+    assert pacer.can_request(2)
+    assert not pacer.can_request(2 + 0.9 * max_stall_s)
+    assert pacer.can_request(2 + 1.1 * max_stall_s)

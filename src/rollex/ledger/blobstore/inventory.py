@@ -107,6 +107,11 @@ class Inventory:
         return self.is_registered and self._unrepaired_count == 0
 
     @property
+    def may_delay_vote(self) -> bool:
+        """Whether the node's replica may be waiting for repair."""
+        return not self.is_registered or self._pinned_unrepaired_count > 0
+
+    @property
     def may_discard_unlisted(self) -> bool:
         """Whether no needed copy can be in the records that the scan at the start missed."""
         return self._may_delete and self.is_current

@@ -2,7 +2,7 @@
 
 Repair shares the store's link with the clients' puts. It first runs at full speed, which measures
 the rate of both together, and then for a longer time uses only what the puts leave of that rate.
-See journal/repair-pacing.md.
+It also yields to the Raft log. See journal/repair-pacing.md.
 """
 
 import math
@@ -22,6 +22,11 @@ MIN_PUT_SHARE = 0.1
 # The part above 1 stays unused, so that puts which the link has limited can speed up.
 PUT_WEIGHT = 1.25
 MAX_BURST_S = 0.1
+# On a narrow link, a full queue can cut the node's replica off. Repair pauses while the log has
+# stood still for a time in this range. A longer stall has another cause.
+LOG_STALL_RANGE_S = (0.5, 10.0)
+# After such a pause, repair and the puts use this share of the rate that preceded it.
+STALLED_RATE_SHARE = 0.8
 
 
 class RepairPacer:
@@ -37,10 +42,18 @@ class RepairPacer:
         self._paced_until_s = -math.inf
         # A token bucket, as of `_refilled_at_s`. Puts take tokens too.
         self._token_bytes = self._refilled_at_s = 0.0
+        self._log_progress_at_s = -math.inf
 
     def can_request(self, now_s: float) -> bool:
         while self._replies and self._replies[0][0] < now_s - WINDOW_S:
             self._recent_bytes -= self._replies.popleft()[1]
+        if LOG_STALL_RANGE_S[0] < now_s - self._log_progress_at_s < LOG_STALL_RANGE_S[1]:
+            if self._measured_since_s is not None:
+                duration_s = max(now_s - self._measured_since_s, LOG_STALL_RANGE_S[0])
+                total_bytes = self._measured_put_bytes + self._measured_repair_bytes
+                rate = max(total_bytes / duration_s, self._link_bytes_per_s)
+                self._start_pacing(STALLED_RATE_SHARE * rate, MIN_MEASUREMENT_S, now_s)
+            return False
         if self._requested_bytes >= min(MIN_WINDOW_BYTES + self._recent_bytes, MAX_WINDOW_BYTES):
             return False
         if now_s >= self._paced_until_s:
@@ -68,6 +81,9 @@ class RepairPacer:
         self._measured_put_bytes += byte_count
         self._token_bytes -= PUT_WEIGHT * byte_count
 
+    def record_log_progress(self, now_s: float) -> None:
+        self._log_progress_at_s = now_s
+
     def record_idle(self) -> None:
         """Note that no blob waits for a request, so the rate of replies is not the link's."""
         self._measured_since_s, self._paced_until_s = None, -math.inf
@@ -86,6 +102,10 @@ class RepairPacer:
         is_rising = total_bytes / duration_s > RISING_RATE_FACTOR * self._link_bytes_per_s
         self._link_bytes_per_s = total_bytes / duration_s
         if not is_rising and self._measured_put_bytes >= MIN_PUT_SHARE * total_bytes:
-            paced_s = min(PACED_DURATION_FACTOR * duration_s, MAX_PACED_DURATION_S)
-            self._paced_until_s = now_s + paced_s
-            self._token_bytes, self._refilled_at_s = 0.0, now_s
+            self._start_pacing(self._link_bytes_per_s, duration_s, now_s)
+
+    def _start_pacing(self, bytes_per_s: float, measurement_s: float, now_s: float) -> None:
+        self._link_bytes_per_s, self._measured_since_s = bytes_per_s, None
+        paced_s = min(PACED_DURATION_FACTOR * measurement_s, MAX_PACED_DURATION_S)
+        self._paced_until_s = now_s + paced_s
+        self._token_bytes, self._refilled_at_s = 0.0, now_s

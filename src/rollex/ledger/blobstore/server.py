@@ -104,6 +104,7 @@ class _Store:
             directory, self._record_corruption, self._inventory.needs_earlier_copy
         )
         self._pacer = RepairPacer()
+        self._ledger_time_ms = 0
         self._corruption_log = RateLimitedLog(_logger)
         # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
         self._sample_writer = PackWriter(
@@ -243,6 +244,9 @@ class _Store:
         """A checkpoint changes many blobs on all stores at once, so puts run between the steps."""
         inventory = self._inventory
         self._directory.set_disk_limit(update.disk_limit_mb)
+        if update.time_ms != self._ledger_time_ms and not inventory.may_delay_vote:
+            self._pacer.record_log_progress(time.monotonic())
+        self._ledger_time_ms = update.time_ms
         for _ in inventory.apply_update_in_steps(update, time.monotonic()):
             await asyncio.sleep(0)
         if self._directory.scan_errors and inventory.may_discard_unlisted:
