@@ -65,6 +65,10 @@ def run_seed(
         world.start_process(injector.run())
         world.run_for(FAULT_DURATION)
         injector.heal_faults()
+        if has_faulty_problems:
+            # Under faults, few accounts deliver enough for their failures to count.
+            world.run_for(FAULT_DURATION)
+            world.has_faulty_problems = False
         _check_reconnection(world, gateways, gateway_workers)
         _check_progress(cluster)
         _check_final_state(cluster)

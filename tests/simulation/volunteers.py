@@ -25,7 +25,7 @@ from tests.simulation.world import Process, require
 from tests.support.demands import create_update, extract_grant
 
 INVITE_ID = compute_digest(b"invite")
-FAULTY_RUN_GROUP_SIZE = 4
+FAULTY_RUN_GROUP_SIZE = 6
 _SLOT_COUNT = 3
 _RETRYABLE_REASONS = (Reason.INVALID_RECEIPT, Reason.UNAVAILABLE)
 
@@ -80,7 +80,7 @@ class Worker:
             yield world.draw_duration(3000 if is_asleep else self._think_time)
             leases = [lease for lease in grant.leases if lease.version == manifest.version]
             failed_ids = [lease.sample_id for lease in grant.leases if lease not in leases]
-            if world.has_faulty_problems and not world.is_healed:
+            if world.has_faulty_problems:
                 leases = yield from self._release_faulty_leases(worker_id, session_id, leases)
             if leases:
                 failed_ids += yield from self._submit_samples(
@@ -95,20 +95,26 @@ class Worker:
     ) -> Process:
         """Fail most tasks of the even problems, and return the leases that remain to deliver.
 
-        It releases a group's first task but delivers it late, while the next holder is slow.
+        It releases a group's first task but delivers it late, while the next holder is slow. The
+        others fail after that task is reissued, or else it would be closed with them.
         """
-        world = self._world
+        world, size = self._world, FAULTY_RUN_GROUP_SIZE
         faulty = [lease for lease in leases if lease.problem_index % 2 == 0]
-        failed = [lease for lease in faulty if lease.task_id % FAULTY_RUN_GROUP_SIZE]
-        is_slow = any(lease.task_id in world.late_task_ids for lease in faulty)
-        late = [x for x in faulty if x not in failed and x.task_id not in world.late_task_ids]
+        failed = [lease for lease in faulty if lease.task_id % size]
+        reissued_ids = world.late_task_ids.intersection(lease.task_id for lease in faulty)
+        late = [x for x in faulty if x not in failed and x.task_id not in reissued_ids]
         world.late_task_ids.update(lease.task_id for lease in late)
+        world.reissued_task_ids |= reissued_ids
         for released, is_failure in ((late, False), (failed, True)):
+            first_ids = {lease.task_id - lease.task_id % size for lease in released}
+            for _ in range(10 * is_failure):
+                if first_ids and first_ids.isdisjoint(world.reissued_task_ids):
+                    yield 100
             if released:
                 release = Release([lease.sample_id for lease in released], is_failure)
                 yield from self._submit([ReleaseLeases(worker_id, session_id, release)])
-        if late or is_slow:
-            yield 1000 + world.draw_duration(500 if late else 3000)
+        if late or reissued_ids:
+            yield (2000 if late else 3000) + world.draw_duration(500 if late else 3000)
         return [lease for lease in leases if lease not in failed]
 
     def _submit_samples(self, worker_id: int, leases: list[Lease], weights_hash: bytes) -> Process:

@@ -57,6 +57,7 @@ class World:
         # `TakeChecks.pools` of the hosts that run one kind of check.
         self.pools_by_host: dict[str, tuple[bool, bool]] = {}
         self.late_task_ids: set[int] = set()
+        self.reissued_task_ids: set[int] = set()
         self.blocked_links: set[tuple[int, int]] = set()
         self.loss_rate = random.choice([0, 0.01, 0.05, 0.15])
         self.duplication_rate = random.choice([0, 0.02, 0.1])
