@@ -18,15 +18,16 @@ def format_upgrade_command(package_url: str) -> str:
     """An installer may rebuild the environment, so the command names the extras that it has now."""
     extras = ",".join(extra for module, extra in _EXTRAS_BY_MODULE.items() if find_spec(module))
     requirement = f"rollex{f'[{extras}]' if extras else ''} @ {package_url}"
-    if _is_pipx():
-        return f'pipx install --force "{requirement}"'
     if Path(sys.prefix, "uv-receipt.toml").exists():
         return f'uv tool install --force "{requirement}"'
     return format_dependency_command(requirement)
 
 
 def format_dependency_command(*requirements: str) -> str:
-    """Return the command that adds `requirements` to rollex's environment."""
+    """Return the command that adds `requirements` to rollex's environment.
+
+    `pipx install --force` would delete the environment if Windows has a file of it open.
+    """
     arguments, python = " ".join(f'"{each}"' for each in requirements), _quote_path(sys.executable)
     if _is_pipx():
         return f"pipx runpip rollex install {arguments}"

@@ -28,7 +28,7 @@ def hide_extras(monkeypatch):
 @pytest.mark.parametrize(
     ("marker", "expected"),
     [
-        ("pipx_metadata.json", ["pipx", "install", "--force"]),
+        ("pipx_metadata.json", ["pipx", "runpip", "rollex", "install"]),
         ("uv-receipt.toml", ["uv", "tool", "install", "--force"]),
         ("pyvenv.cfg", ["/it's $HOME/python", "-m", "pip", "install"]),
     ],
