@@ -40,10 +40,12 @@ SOCKS is refused, not supported. aiohttp has no SOCKS client, and a third-party 
 
 ## Wine
 
-`tests/wine_check` has the method. WINE_RESULT
+`tests/wine_check` has the method. On Wine 8.0 and CPython 3.12, the int8 engine (AVX-512 VNNI) needed no change: SmolLM2-135M trained on 208 samples of the Windows worker, and a Linux verifier passed 218 audits with no ban.
 
 | Failure | Cause |
 |---|---|
 | Python exits with "Invalid handle" | Wine, if the output is a Linux file. A pipe works |
+| The printed `pipx install --force` fails under autostart, and pipx tries to delete the environment | Ours. pipx rewrites `pythonw.exe`, which the supervisor has open. The command is now `pipx runpip`, which also keeps plug-ins. Its cost: `pipx upgrade-all` or `reinstall` may return to the first URL |
+| A refused connection is reported as "Invalid argument" | Ours: Windows maps most socket errors to `EINVAL`. The message now has the system's text |
 | pipx crashes, and its link to `rollex.exe` is missing | Wine 8.0 lacks `CopyFile2`, and reports success for a symbolic link without creating it |
 | `Permission denied` for a connection from the peer listener's port | Probably Wine, since Linux needs `SO_REUSEPORT` for that. The worker falls back to its local port. Hole punching on Windows is untested |
