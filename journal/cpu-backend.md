@@ -55,8 +55,8 @@ norms of a group's weights and activations multiply to less than 2^15, and excep
 | 16 | 2.25 | 137 | 376 |
 
 I had expected 12 to 20%. By my count, checking the weights' norms alone would cost 9% of the products at 32 rows, so it was dropped. Processors with one integer multiplier, such as Zen 2, might gain more.
-**So AVX2 cannot reach 6 times 0.6.0 here.** Its peak is only twice that of float32, and the products, at 46 billion per second on one thread, already run at about the measured peak of 47.
-They are 72% of a decoding step. That one-thread share is far above the 46% that four threads reached on the overloaded machine.
+**So AVX2 cannot reach 6 times 0.6.0 here.** Its peak is only twice that of float32, and the products ran at 35 billion per second on one thread, and 46 at best, against a measured peak of 47 to 53.
+They are about three quarters of a decoding step. Through the worker, the roofline itself is 4.9 times 0.6.0.
 
 ## AMX
 
@@ -103,6 +103,53 @@ An idle pool used at most 0.1 ms in half a second.
 
 With the first version, 135M decoded 1,039, 1,554, 1,947 and 2,873 tokens/s on AMX at 8, 16, 32 and 64 sequences, and 1,237, 1,266, 1,516 and 1,525 on AVX-512 VNNI. AVX2 gained
 nothing beyond 8. The default is 32, since only AMX gains beyond it and a larger batch makes each sample older.
+
+## The policies alone
+
+These are tokens per second on 4 virtual cores of a busy Emerald Rapids Xeon, as the median and range of three alternating runs. An audit covers a prompt and up to 256 sampled tokens.
+
+| Model, instruction set | Work, prompt length | `int8` | `huggingface` 0.6.0 | llama.cpp Q8_0 | Share of the roofline |
+|---|---|---|---|---|---|
+| 135M, `amx` | Decode 1, 150 | 134 (130–165) | 16 (16–16) | 104 (101–135) | 55% of memory |
+| | Decode 8, 150 | 1,020 (869–1,041) | 85 (83–86) | 438 (390–448) | 58% of memory |
+| | Decode 32, 150 | 2,100 (2,015–2,214) | 186 (169–189) | 652 (607–752) | 39% of memory |
+| | Decode 8, 2,000 | 508 (497–546) | 48 (44–50) | 102 (101–106) | 64% of memory |
+| | Audit, 150 | 3,888 (3,858–3,964) | 459 (439–513) | 1,172 (1,119–1,230) | 9% of arithmetic |
+| | Audit, 2,000 | 3,344 (3,137–3,510) | 624 (529–627) | 709 (688–782) | 9% of arithmetic |
+| 135M, `avx512-vnni` | Decode 32, 150 | 1,460 (1,457–1,549) | | | 28% of arithmetic |
+| | Audit, 150 | 2,447 (2,443–3,246) | | | 44% of arithmetic |
+| 135M, `avx-vnni` | Decode 32, 150 | 1,312 (1,212–1,377) | | | 48% of arithmetic |
+| | Audit, 150 | 2,023 (1,787–2,152) | | | 70% of arithmetic |
+| 135M, `avx2` | Decode 32, 150 | 618 (577–632) | 170 (138–178) | 241 (222–246) | 46% of arithmetic |
+| | Audit, 150 | 843 (639–884) | 350 (346–382) | 325 (297–330) | 59% of arithmetic |
+| | Audit, 2,000 | 757 (708–766) | 424 (403–462) | 277 (275–283) | 60% of arithmetic |
+| 360M, `amx` | Decode 32, 150 | 960 (743–993) | 81 (76–88) | 324 (321–352) | 43% of memory |
+| | Decode 8, 2,000 | 252 (242–269) | | 53 (52–55) | 68% of memory |
+| | Audit, 150 | 2,142 (2,018–2,149) | 210 (208–223) | 514 (496–549) | 14% of arithmetic |
+| 1.5B shape, `amx` | Decode 32, 150 | 327 (316–340) | | 127 (122–127) | 50% of memory |
+| | Decode 8, 2,000 | 108 (105–113) | | 37 (37–37) | 73% of memory |
+| | Audit, 150 | 554 (522–563) | | 157 (150–160) | 15% of arithmetic |
+| 7B shape, `amx` | Decode 32, 150 | 84 (76–84) | | 31 (30–32) | 57% of memory |
+
+Empty cells were not measured. The policies run through their decoder and audit, with the sampler and without a network. llama.cpp (llama-cpp-python 0.3.38, built natively by Clang 19) computes only logits,
+on random weights, with the better of its two attention kernels. For `avx2`, PyTorch and llama.cpp were limited to it too.
+
+The roofline is the lower of two rates measured on the same cores: reading the weights and the cache at 33 GB/s, and multiply-adds at 5,536 (`amx`), 724, 379 or 187 (`avx2`) billion per second.
+
+```sh
+taskset -c 0-3 python benchmarks/int8_cpu.py --model DIRECTORY --huggingface-python PYTHON --llama-python PYTHON decode:32:150 audit:2000
+taskset -c 0-3 python benchmarks/int8_cpu_roofline.py
+```
+
+## Through the worker
+
+The table above left out the worker's processes, its reservations and the verifier's service. In a trace of the real worker on 3 cores, a batch of 32 took about 4.2 s, where the backend's step times add up to 3.9 s.
+So the worker adds little, and nothing there was changed.
+
+My first benchmark ran the servers and its own polling on the worker's cores, and got 574 tokens/s for one batch. It also timed the scorer's start, which takes a second.
+Stopping the verifier's children, to keep audits out of that time, made the verifier replace them.
+
+With long prompts, over half of the time is prefill. Sharing a prompt's pages within a group would not help, because a worker normally gets one task of each group.
 
 ## The baseline
 
