@@ -86,7 +86,9 @@ class _Run:
         if process_count is None:
             needed_count = math.ceil(choose_process_count(self._workload, machines) / len(parts))
             process_count = min(needed_count, deployment.max_process_count)
-        shards = await build_shards(deployment.system, machines, len(parts), process_count)
+        shards = await build_shards(
+            deployment.system, machines, len(parts), process_count, deployment.max_process_count
+        )
         await asyncio.gather(
             *(p.start_fleet(shard) for p, shard in zip(parts, shards, strict=True))
         )

@@ -18,8 +18,8 @@ SAMPLE_CPU_S = 0.003
 TRANSFER_CPU_S = 0.015
 # Above this, a burst's scheduling delay approaches the limit of a valid run.
 MAX_CORES_PER_PROCESS = 0.6
-# Each has up to two sockets, and takes about 60 µs of CPU time a second.
-PROTOCOL_ONLY_PER_PROCESS = 6000
+# The most, since each has two sockets; and with enough cores, which reconnections need.
+PROTOCOL_ONLY_PER_PROCESS = 6000, 2000
 # A delta's size over that of its changed weights, and the round trips of its delivery.
 _DELTA_SIZE_RATIO = 0.7
 _MIN_DELIVERY_S = 0.5
@@ -70,7 +70,11 @@ def list_account_rows(machines: Sequence[Machine]) -> list[AccountRow]:
 
 
 async def build_shards(
-    system: BenchSystem, machines: Sequence[Machine], host_count: int, processes_per_host: int
+    system: BenchSystem,
+    machines: Sequence[Machine],
+    host_count: int,
+    processes_per_host: int,
+    core_count: int,
 ) -> list[list[Shard]]:
     """Return the shards of each host. A clone is in the shard of its original.
 
@@ -80,9 +84,8 @@ async def build_shards(
     open_invite = await create_invite(system.config, system.ledger, "newcomers", None, None)
     shipped_count = host_count * processes_per_host
     protocol_only_count = sum(machine.is_protocol_only for machine in machines)
-    added_count = host_count * math.ceil(
-        protocol_only_count / host_count / PROTOCOL_ONLY_PER_PROCESS
-    )
+    low, high = (math.ceil(protocol_only_count / host_count / n) for n in PROTOCOL_ONLY_PER_PROCESS)
+    added_count = host_count * max(low, min(high, core_count))
     artifacts = (await system.wait_for_version(system.workload.first_version)).artifacts
     bases = [each.version for each in artifacts if each.base_version is None]
     bases += [each.base_version or 0 for each in artifacts if each.is_merged_delta]

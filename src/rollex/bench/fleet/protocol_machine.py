@@ -148,6 +148,18 @@ class ProtocolMachine(ProtocolSession):
         self._context.status.connected_count -= self.is_attached
         self._log.truth.disconnection_count += self.is_attached and not self.is_stopped
 
+    def estimate_offline_s(self) -> float:
+        self._advance_sequences(time.monotonic())
+        if self._count_free_slots() or not self._sequences:
+            return 0.0
+        token_count = min(
+            min(each.confirmed_count, each.truth.token_count) - each.truth.generated_token_count
+            for each in self._sequences.values()
+        )
+        return min(
+            token_count / self._tokens_per_s, random.uniform(0.5, 1.5) * HEARTBEAT_INTERVAL_S
+        )
+
     def _stop(self) -> None:
         """The session's socket stays open and silent, as after the loss of a network."""
         self._advance_sequences(time.monotonic())

@@ -113,6 +113,10 @@ class ProtocolSession(ABC):
     @abstractmethod
     def handle_disconnect(self) -> None: ...
 
+    def estimate_offline_s(self) -> float:
+        """Return how long the worker can do without a gateway, as after the loss of one."""
+        return 0.0
+
     def connect(self) -> None:
         if not self.is_stopped:
             other_urls = [url for url in self.gateway_urls if url != self.gateway_url]
@@ -246,5 +250,7 @@ class ProtocolSession(ABC):
         self.handle_disconnect()
         self.is_attached = False
         delay_s = min_delay_s + random.uniform(0, self._reconnect_delay_s)
+        if not self.requests:
+            delay_s = max(delay_s, self.estimate_offline_s())
         self._reconnect_delay_s = min(2 * self._reconnect_delay_s, MAX_RECONNECT_DELAY_S)
         asyncio.get_running_loop().call_later(delay_s, self.connect)
