@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cache
+from itertools import takewhile
 
 from rollex.protocol.limits import CHECK_LEASE_MS
 from rollex.protocol.samples import Sample
@@ -43,18 +45,20 @@ class Leases:
     """A check that waits for its payload or its weights has no `Lease`."""
 
     def __init__(self) -> None:
-        self._leases: set[Lease] = set()
+        # In order of `renewed_at`.
+        self._leases: dict[Lease, None] = {}
         # By `is_audit`: the time for one token of an audit, or for one rescore.
         self._unit_durations_s: dict[bool, float] = {}
         self._finished_at = -math.inf
 
     @contextmanager
     def hold_lease(self, samples: Sequence[Sample], *, is_audit: bool) -> Iterator[Lease]:
-        self._leases.add(lease := Lease(is_audit, samples, time.monotonic()))
+        lease = Lease(is_audit, samples, time.monotonic())
+        self._leases[lease] = None
         try:
             yield lease
         finally:
-            self._leases.remove(lease)
+            del self._leases[lease]
             if lease.started_at is not None:
                 self._finished_at = time.monotonic()
 
@@ -67,15 +71,21 @@ class Leases:
         """Return the sample IDs of the rescores and of the audits that are due for a renewal."""
         now = time.monotonic()
         renewed_ids: tuple[list[int], list[int]] = ([], [])
-        due = [lease for lease in self._leases if now - lease.renewed_at >= _RENEWAL_INTERVAL_S]
-        running = {lease for lease in self._leases if self._is_running(lease, now)} if due else ()
-        # Rescores that wait only for long audits are better done by another verifier.
-        is_queue_moving = now - self._finished_at < _LEASE_S
-        moving_kinds = {False, True} if is_queue_moving else {each.is_audit for each in running}
+        due = [*takewhile(lambda each: now - each.renewed_at >= _RENEWAL_INTERVAL_S, self._leases)]
+
+        @cache
+        def is_queue_moving(is_audit: bool) -> bool:
+            """Rescores that wait only for long audits are better done by another verifier."""
+            return now - self._finished_at < _LEASE_S or any(
+                each.is_audit == is_audit and self._is_running(each, now) for each in self._leases
+            )
+
         for lease in due:
-            if lease in running or (lease.started_at is None and lease.is_audit in moving_kinds):
+            is_waiting = lease.started_at is None
+            if is_queue_moving(lease.is_audit) if is_waiting else self._is_running(lease, now):
                 lease.renewed_at = now
-                renewed_ids[lease.is_audit].extend(sample.sample_id for sample in lease.samples)
+                self._leases[lease] = self._leases.pop(lease)
+                renewed_ids[lease.is_audit].extend([sample.sample_id for sample in lease.samples])
         return renewed_ids
 
     def _is_running(self, lease: Lease, now: float) -> bool:
