@@ -48,7 +48,7 @@ class RetentionSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Limits on payloads that are kept only for export.
     payload_limit_mb: _Quantity = 2000.0
     payload_age_hours: _Quantity = 24.0
-    # Each bundle of payloads costs memory on the ledger nodes, so older ones are merged into large blobs.
+    # Each bundle costs memory on the ledger nodes, so older ones are merged into large blobs.
     max_unbundled_payloads: _Positive = 500_000
     # Limit on old weights that are kept only to reproduce bans.
     evidence_limit_mb: _Quantity = 10_000.0
