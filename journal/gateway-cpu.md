@@ -89,3 +89,30 @@ on `[environment]` and `[learner]` gives both.
 
 A gateway thus uses 0.34 cores with two processes and 0.27 with one. The aim of 0.15 is missed: it would
 take fewer wake-ups than the three messages per sample that workers send.
+
+## A realistic fleet over TLS
+
+Release 0.7.0, with [protocol-only workers](protocol-only-fleet.md) and `cpu-cost.toml`, on five cores of a 32-core Xeon machine at a load average of 30 to 80.
+A signature check takes 100 µs there. Two runs differ by more than most changes gain, so the rows marked *paired* ran both variants at once, as the two gateways of one cluster.
+Each row is one run.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Download connections stay open for 27 minutes, not 45 s: the handshakes' share of the profile | 15 to 25% | Under 1% | Yes |
+| Binary frames are handled in the socket's callback, not by the connection's task; paired, cores | 0.478 | 0.447 | Yes |
+| Credit queries in batches: the leader's queries a second, with 3,000 workers | 134 | Not counted; at most one a second per gateway process is for credit | Yes |
+| 5,000 workers in a process, not 2,500: µs a sample | 1,530 | 990 | Yes: the driver now plans 3,500 |
+| The event loop polls every 8 ms; paired, cores | 0.406 | 0.363, but the cluster's acknowledgement p50 rose from 27 to 60 ms | No |
+
+- **Handshakes.** The operator's egress covers only some workers in each step. One that got no grant lost its idle connection, and opened another in the burst after the
+  next publication. These machines' OpenSSL prefers P-384, which takes 4 ms there. The acknowledgement p90 was 2 s with 4,000 workers. TCP keepalives now hold the routers' mappings,
+  and anonymous connections keep their 60 s by a timer of their own.
+- **Callbacks.** I expected far more from them. aiohttp still parses, validates and buffers, and control frames and exhausted budgets take the old path, so no limit changed.
+  It reads two private attributes of aiohttp's queue. A parser of our own could save at most the 3% that aiohttp's now takes, and picows took six times the memory in a prototype.
+- **Credit.** Each query took a round of Raft heartbeats. In a replica's profile, followers received twice as many appends as they wrote.
+- **Wrong guess: the tracker.** Its messages and the mesh's repair are 7% of the profile. The weights' cost is mostly the HTTP responses to grants: 0.7 ms each, in six writes,
+  whose short turns let receivers forward early. I left those. The repair now yields between its passes, which is not measured alone.
+- **Garbage collection** is 2 to 3%, so I did not change it. Nor did memory per connection change: it is about 110 KB per worker with both connections.
+
+Over half of the time is the interpreter, in about 960 calls per sample, of which no function has more than 3%. The same code takes 230 µs a sample under `saturate`:
+77 for the signature, 25 in the kernel and 12 for hashes. So 150 would need a faster Ed25519 or fewer checks, and every signature is still checked.
