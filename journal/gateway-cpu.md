@@ -99,9 +99,9 @@ Each row is one run.
 | Change | Without | With | Kept |
 |---|---|---|---|
 | Download connections stay open for 27 minutes, not 45 s: the handshakes' share of the profile | 15 to 25% | Under 1% | Yes |
-| Binary frames are handled in the socket's callback, not by the connection's task; paired, cores | 0.478 | 0.447 | Yes |
+| Binary frames are handled in the socket's callback, not by the connection's task; paired, cores | 0.478; 0.483 in an earlier pair, which handshakes dominated | 0.447; 0.500 under `perf` | Yes, on weak evidence |
 | Credit queries in batches: the leader's queries a second, with 3,000 workers | 134 | Not counted; at most one a second per gateway process is for credit | Yes |
-| 5,000 workers in a process, not 2,500: µs a sample | 1,530 | 990 | Yes: the driver now plans 3,500 |
+| 5,000 workers in a process, not 2,500: µs a sample | 1,530 | 1,310, with 12% of handshakes left over from the start | Yes: the driver now plans 3,500 |
 | The event loop polls every 8 ms; paired, cores | 0.406 | 0.363, but the cluster's acknowledgement p50 rose from 27 to 60 ms | No |
 
 - **Handshakes.** The operator's egress covers only some workers in each step. One that got no grant lost its idle connection, and opened another in the burst after the
@@ -110,7 +110,7 @@ Each row is one run.
 - **Callbacks.** I expected far more from them. aiohttp still parses, validates and buffers, and control frames and exhausted budgets take the old path, so no limit changed.
   It reads two private attributes of aiohttp's queue. A parser of our own could save at most the 3% that aiohttp's now takes, and picows took six times the memory in a prototype.
 - **Credit.** Each query took a round of Raft heartbeats. In a replica's profile, followers received twice as many appends as they wrote.
-- **Wrong guess: the tracker.** Its messages and the mesh's repair are 7% of the profile. The weights' cost is mostly the HTTP responses to grants: 0.7 ms each, in six writes,
+- **Wrong guess: the tracker.** Its messages and the mesh's repair are 8% of the profile. The weights' cost is mostly the HTTP responses to grants: 0.7 ms each, in six writes,
   whose short turns let receivers forward early. I left those. The repair now yields between its passes, which is not measured alone.
 - **Garbage collection** is 2 to 3%, so I did not change it. Nor did memory per connection change: it is about 110 KB per worker with both connections.
 

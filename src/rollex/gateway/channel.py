@@ -201,6 +201,7 @@ class _Dispatcher(ForwardingProtocol):
         self._channel, self._queue = channel, channel.socket._reader
         self._transport = transport
         self._handle_message = handle_message
+        self._error: Exception | None = None
         self._result: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> bool:
@@ -208,8 +209,13 @@ class _Dispatcher(ForwardingProtocol):
         self._transport.set_protocol(self)
         try:
             self._handle_frames()
-            return await self._result
+            is_done = await self._result
+            if self._error is not None:
+                raise self._error
+            return is_done
         finally:
+            # The error's traceback refers to this object, and so to the connection.
+            self._error = None
             if not self._transport.is_closing():
                 self._transport.set_protocol(self._protocol)
 
@@ -240,7 +246,8 @@ class _Dispatcher(ForwardingProtocol):
                 if self._handle_message(_decode_frame(data)):
                     result.set_result(True)
         except Exception as error:
-            result.set_exception(error)
+            self._error = error
+            result.set_result(False)
         if queue.is_eof() and not result.done():
             result.set_result(False)
 

@@ -1,17 +1,22 @@
 """The frames that a gateway's channel writes, as a WebSocket client parses them."""
 
+import asyncio
 import contextlib
 import gc
 import os
+import time
 import weakref
 from socket import SHUT_WR, create_connection
 
 import aiohttp
+import msgspec
 import pytest
 from aiohttp import web
 
 from rollex.gateway.channel import Channel, FrameWriter
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_BYTES_BEFORE_WELCOME
+from rollex.protocol.messages import Demand
 from rollex.transport.http import serve_http
 from tests.support.waiting import wait_until
 
@@ -130,3 +135,54 @@ async def test_bytes_sent_with_the_upgrade_request_count_against_the_read_limit(
     unfinished_frame = b"\x82\xff" + (200_000).to_bytes(8) + bytes(MAX_BYTES_BEFORE_WELCOME + 4)
     async with send_upgrade_request(wait_for_message, headers, unfinished_frame):
         await wait_until(lambda: transports and transports[0].is_closing(), timeout_s=30)
+
+
+async def test_dispatch_keeps_the_order_across_pings_and_an_exhausted_budget():
+    sample_ids, is_done = [], asyncio.Event()
+
+    def handle_message(message):
+        sample_ids.append(message.last_sample_id)
+        return len(sample_ids) == 104
+
+    async def dispatch(request):
+        channel = Channel(request, FrameWriter())
+        await channel.accept_upgrade(request)
+        assert await channel.dispatch_messages(handle_message)
+        is_done.set()
+        return channel.socket
+
+    started_at = time.monotonic()
+    async with connect_to_handler(dispatch) as socket:
+        for index in range(110):
+            await socket.send_bytes(msgspec.msgpack.encode(Demand(None, 0, index)))
+            if index % 10 == 0:
+                await socket.ping()
+        await is_done.wait()
+    assert sample_ids == list(range(104))
+    # With the pings, 115 frames exceed the burst of 100, at 20 a second.
+    assert time.monotonic() - started_at > 0.6
+
+
+async def test_dispatch_error_is_raised_and_leaves_no_reference_cycle():
+    references, reasons = [], []
+
+    async def dispatch(request):
+        channel = Channel(request, FrameWriter())
+        references.append(weakref.ref(channel.socket))
+        await channel.accept_upgrade(request)
+        try:
+            await channel.dispatch_messages(lambda _: False)
+        except RefusedError as error:
+            reasons.append(error.reason)
+        await channel.wait_closed()
+        return channel.socket
+
+    gc.disable()
+    try:
+        async with connect_to_handler(dispatch) as socket:
+            await socket.send_bytes(b"\xc1")
+            await socket.receive()
+            await wait_until(lambda: references[0]() is None)
+    finally:
+        gc.enable()
+    assert reasons == [Reason.MALFORMED]
