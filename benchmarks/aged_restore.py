@@ -55,6 +55,8 @@ class SparseDisk(Disk):
 
 def add_machines(exchange: Exchange, machine_count: int) -> None:
     exchange.state.root.are_invites_suspended = False
+    # The synthetic records name workers from 0 on.
+    exchange.state.cell.skipped_worker_id_count = 0
     for first in range(0, machine_count, MACHINES_PER_COMMAND):
         accounts = [
             commands.ImportedAccount(f"aged{first + index}", 2, 1000, os.urandom(32))
