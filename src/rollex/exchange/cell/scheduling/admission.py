@@ -38,8 +38,8 @@ def count_excess_waiting_samples(state: CellState) -> float:
     """Return how many samples of incomplete groups must be consumed now to save disk space."""
     waiting_count = state.state_counts[VERIFIED] - state.batches.complete_sample_count
     limit_bytes = get_blob_limit_bytes(state.settings) * _WAITING_SHARE_OF_BLOBS
-    # Waiting samples keep the released payloads of their bundles on the disks.
-    limit_bytes = max(0, limit_bytes - state.blobs.unused_bytes)
+    # They keep the released payloads of their bundles, which get an equal share of their own.
+    limit_bytes = max(0, limit_bytes - max(0, state.blobs.unused_bytes - limit_bytes))
     return waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size)
 
 
