@@ -68,7 +68,7 @@ The frame parser stays. It is about 50 lines for a length prefix between authent
 
 | Case | Rule |
 |---|---|
-| Members of incomplete groups pin whole bundles | The table counts the released bytes of pinned bundles, and those beyond a tenth of the limit count as waiting samples. Without that, a test with one such member per step exceeds half of the limit. Counting all of them raised the samples in split groups from 75% to 85% in `benchmarks.state_machine`'s registry model, where they take 4% of the limit |
+| Members of incomplete groups pin whole bundles | The table counts the released bytes of pinned bundles, and those beyond a tenth of the limit count as waiting samples. Without that, a test with one such member per step keeps one more bundle at every step. Counting all of them raised the samples in split groups from 75% to 85% in `benchmarks.state_machine`'s registry model, where they take 4% of the limit |
 | Repeated reveals would be stored for as long as honest samples | Only a lease's first reveal shares a bundle |
 | A bundle spans archive pages, and is retained again by its last release | A page was taken for deleted if the oldest retained blob was newer than it. It then got no merged blob, and lost its payloads early. The test is now whether retention has evicted past it |
 | Evidence and long audits | They keep their bundle, at most 512 KiB each, which the disk limit counts and may evict. Copying them out would need another command and a second location for readers |

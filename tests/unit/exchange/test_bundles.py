@@ -49,7 +49,8 @@ def test_members_of_incomplete_groups_do_not_fill_the_disk_with_their_bundles():
         assert withheld.task_id // 2 == leases[0].task_id // 2
         reveal_leases(harness, [(volunteer, lease) for lease in leases])
         harness.verify_all()
-        assert harness.state.blobs.pinned_bytes < limit_bytes / 2
+        # The two shares, the bundle that exceeded them, and this step's bundle.
+        assert harness.state.blobs.pinned_bytes < limit_bytes / 4 + 2 * len(leases) * PAYLOAD_BYTES
         assert len(harness.consume()) >= step_count
         harness.publish()
         harness.advance_time()
