@@ -52,6 +52,7 @@ the ledger can log, once per session and version, that *this connection* may dis
 extensions from memory, and logs the counts that it disclosed with the session's next switch or with the reveal. If that gateway is lost, the counts are unknown,
 and the leases must finish on that version or be returned; periodic bounds, for example 30 s ahead, limit that cost. A later connection can only take the logged bound, so
 reservations stay irrevocable. The worker sees the same messages, and a leader election would no longer touch its margin.
+[What was built](session-updates.md) keeps every reservation in the log instead.
 
 ## What the format still lacks
 

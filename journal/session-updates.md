@@ -44,6 +44,9 @@ Xeon virtual machine whose other cores were busy. The first needed an adapter fo
 **The target is missed.** The gain is 2.7 times, and 3.4 times without deliveries. The same leases replayed from a snapshot took 13.5 to 22 µs within one minute, so a quiet core should take about two thirds of the table's figures.
 With 160,000 workers, one run gave 35 µs in all, so the cost does not grow with the fleet. A reconnection takes 15 to 18 µs, as before: a third of 160,000 workers cost under a second.
 
+On real processes, `ledger_load` with a tenth of `registry`'s fleet gave 382 to 424 µs of the applier per sample before, and 305 to 335 after the first step, in three pairs side by side.
+At 460 samples/s, fixed costs are most of that.
+
 | In the gateway, µs per demand, with a stub ledger, two runs, before increments | Before | After |
 |---|---|---|
 | Heartbeat | 4.0, 5.8 | 2.3, 2.2 |
@@ -74,6 +77,9 @@ Placement still finds the same group, but only an operation's first four session
 | `admission --step-s 10 --group-size 32`: fill; lag | 0.981; 3.17 | 0.976; 3.17 |
 | `task_passing`, 8 demands at once; over 5 s | 0.010; 0.020 | 0.010; 0.020 |
 | `reservations`, `reasoning` with 1.5 s outages: switch delay | 2.05 to 2.29 s | 2.04 to 2.32 s |
+
+`exhaustion` with 300 workers, side by side on five busy cores, met its criteria with 0.910 before and 0.900 after, which has other changes too. Both runs were void for scheduling delay,
+as was one at full size, which gave 0.836 with 8% of the capacity waiting for seeds.
 
 ## Two things that a local answer broke
 
