@@ -1,12 +1,24 @@
 # Bundles in the state machine
 
 **Goal.** 30 µs of the applier per sample with 40,000 workers, against 183 in 0.6.0, and 20 µs of that for everything from the commit on.
-**Both are missed.** RESULT
+**Both are missed by far.** With the scheduler's changes, a sample costs 1.2 to 1.4 times less than in 0.6.0.
+
+| µs per sample, three replays | 0.6.0 | 83d092ee |
+|---|---|---|
+| `registry` | 157, 154, 165 | 111, 108, 139 |
+| Of the first: ticks | 40.9 | 11.6 |
+| Commits and reveals | 29.7 | 22.4 |
+| Taking checks, and verdicts | 26.6 | 22.1 |
+| Claims and seals | 15.6 | 20.2 |
+| Leases, heartbeats and reservations | 42.6 | 32.6 |
+| `saturate`, in turn on one very busy core | 74, 85, 131 | 54, 105, 52 |
+
+Claims and seals are slower than in 0.6.0, which had no [baselines for split groups](advantage-baseline.md).
 
 ## Method
 
 `python -m benchmarks.state_machine record registry LOG`, then `replay LOG`. Each version records its own log of the same modelled fleet.
-The versions of a table replayed at the same time on five cores of a busy 32-core AMD EPYC virtual machine, with Python 3.11.7. A process's speed
+For `registry`, the versions of a table replayed at the same time on five cores of a busy 32-core AMD EPYC virtual machine, with Python 3.11.7. A process's speed
 varied by a fifth there, so judge a change against the commands that it did not touch.
 
 The model gained reservations and renewals of audits during this work, which 0.6.0's model lacks. They cost about 9 µs that older figures leave out.
