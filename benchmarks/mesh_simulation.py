@@ -17,6 +17,7 @@ from functools import partial
 from pathlib import Path
 from unittest.mock import Mock, patch
 
+from rollex.bench.faults.system import build_config_overrides
 from rollex.bench.fleet.network import AccessLink, wait_for_handshake
 from rollex.bench.fleet.storage import SimulatedStorage, VersionPool
 from rollex.bench.memory_blobs import MemoryBlobs
@@ -101,6 +102,8 @@ class Node(PeerNetwork):
         super().__init__(rate * world.byte_scale)
         self.rate, self.is_online, self.version = rate * world.byte_scale, False, -100
         self.links, self.totals = [], collections.Counter()
+        self.pending_token_count = self.sample_token_count = 0.0
+        self.gateway = world.gateways[machine.index % len(world.gateways)]
 
     @property
     def upload_bytes_per_s(self):
@@ -141,12 +144,13 @@ class Node(PeerNetwork):
         return await self.world.cache.fetch_listed_index(index_digest)
 
     async def stream_chunks(self, index_digest, index, chunks, priority):
-        world = self.world
+        world, gateway = self.world, self.gateway
         await asyncio.sleep(2 * self.access.rtt_s)
         async for data in world.cache.stream_chunks(index_digest, index, chunks, priority):
-            world.idle_at = max(world.idle_at, time.monotonic()) + len(data) / world.egress_rate
+            gateway.idle_at = max(gateway.idle_at, time.monotonic()) + len(data) / gateway.rate
+            self.totals["operator"] += len(data) * world.is_measuring
             await asyncio.sleep(
-                max(world.idle_at, self.receive_bytes(len(data))) - time.monotonic()
+                max(gateway.idle_at, self.receive_bytes(len(data))) - time.monotonic()
             )
             yield data
 
@@ -170,18 +174,33 @@ class Node(PeerNetwork):
             is_on_probation=machine.is_new_account,
         )
         self.is_online = True
-        world.tracker.add_worker(self.member)
-        follower.connect("", "", partial(delay, world.tracker.handle_request, self.member))
+        self.gateway.tracker.add_worker(self.member)
+        follower.connect("", "", partial(delay, self.gateway.tracker.handle_request, self.member))
         follower.follow_manifest(world.manifest)
         task = asyncio.create_task(follower.run())
         await asyncio.sleep(min(machine.departs_at_s, 1e9) - time.monotonic())
         self.is_online = False
         task.cancel()
         await asyncio.sleep(0 if machine.says_goodbye else 30)
-        world.tracker.remove_worker(self.member)
+        self.gateway.tracker.remove_worker(self.member)
+
+    def generate_tokens(self, token_count):
+        """The tracker learns of tokens only in whole samples, so its estimates are noisy."""
+        tokens = self.world.workload.samples.tokens
+        self.pending_token_count += token_count
+        while self.pending_token_count >= self.sample_token_count:
+            self.pending_token_count -= self.sample_token_count
+            self.member.token_count += self.sample_token_count
+            self.sample_token_count = tokens.median * random.lognormvariate(0, tokens.sigma)
 
     def _install_weights(self, weights):
         self.version = weights.version
+
+
+class GatewayProcess:
+    def __init__(self, world, bytes_per_s):
+        self.rate, self.idle_at = bytes_per_s, 0.0
+        self.tracker = Tracker(world.cache, [Root("", bytes_per_s)], world)
 
 
 class World:
@@ -191,12 +210,15 @@ class World:
         self.versions = build_earlier_weights(workload, range(version_count))
         self.blobs, self.pool = MemoryBlobs(), VersionPool()
         self.cache = ChunkCache(BlobSource(self.blobs.get_blobs), 10**9)
-        egress_mbit_s = workload.environment.weight_egress_mbit_s
-        self.egress_rate = egress_mbit_s * BYTES_PER_MBIT * self.byte_scale
-        self.tracker = Tracker(self.cache, [Root("", self.egress_rate)], self)
+        environment = workload.environment
+        process_count = (
+            environment.gateway_count * build_config_overrides(workload)["gateway.process_count"]
+        )
+        rate = environment.weight_egress_mbit_s * BYTES_PER_MBIT * self.byte_scale / process_count
+        self.gateways = [GatewayProcess(self, rate) for _ in range(process_count)]
         self.nodes = [Node(self, machine) for machine in draw_fleet(workload).machines]
         self.artifacts, self.tasks, self.unmatched_links = [], [], {}
-        self.idle_at, self.is_measuring = 0.0, False
+        self.is_measuring = False
 
     def find_peer_host(self, host):
         return host
@@ -223,9 +245,10 @@ class World:
             [*self.artifacts],
             learner.step_interval_s,
         )
-        await self.tracker.update_manifest(self.manifest)
+        for gateway in self.gateways:
+            await gateway.tracker.update_manifest(self.manifest)
         for node in (node for node in self.nodes if node.is_online):
-            self.tracker.prepare_worker(node.member)
+            node.gateway.tracker.prepare_worker(node.member)
             delay_s = node.access.rtt_s + random.random()
             asyncio.get_running_loop().call_later(
                 delay_s, node.follower.follow_manifest, self.manifest
@@ -243,7 +266,7 @@ class World:
                 hardware, lag = node.machine.hardware, self.manifest.version - node.version
                 rate = hardware.slot_count * hardware.slot_tokens_per_s
                 token_count = rate * (YIELDS[lag] if lag < len(YIELDS) else 0)
-                node.member.token_count += token_count
+                node.generate_tokens(token_count)
                 if self.is_measuring:
                     node.totals.update(
                         possible=rate,
@@ -267,7 +290,9 @@ class World:
             print(
                 f"{name:30} {totals['seconds'] / window_s:5.0f} machines, "
                 f"capacity {totals['possible'] / groups['total']['possible']:.3f}, "
-                f"down {totals['down'] * to_mbit_s:.0f}, up {totals['up'] * to_mbit_s:.0f} "
+                f"down {totals['down'] * to_mbit_s:.0f} "
+                f"({totals['operator'] * to_mbit_s:.0f} from the operator), "
+                f"up {totals['up'] * to_mbit_s:.0f} "
                 f"of {totals['offered'] * to_mbit_s:.0f} Mbit/s, "
                 f"lag {totals['lag'] / max(1, totals['fresh']):.2f}, "
                 f"fresh {totals['fresh'] / totals['possible']:.3f}"

@@ -86,7 +86,14 @@ class Trainer:
         await self._client.wait_for_uploads()
         self.upload_times_s.append(round(time.monotonic() - started_at, 1))
 
-    async def publish_steps(self) -> None:
+    async def publish_backlog(self) -> None:
+        """Publish what has accumulated since the base just before it is replaced."""
+        await self.publish_merged_delta(BASE_SHARE, is_base=False)
+        await self.publish_step(BASE_SHARE / 2)
+
+    async def publish_steps(self, starts_with_backlog: bool) -> None:
+        if starts_with_backlog:
+            await self.publish_backlog()
         while True:
             await asyncio.gather(asyncio.sleep(STEP_INTERVAL_S), self.publish_step())
 
@@ -112,6 +119,7 @@ async def time_first_sample(cluster: LocalCluster) -> dict[str, float]:
 
 async def measure_join(arguments: argparse.Namespace, directory: Path) -> dict[str, object]:
     overrides = build_overrides(1) | {"gateway.weight_egress_mbit_s": arguments.link_mbit_s}
+    started_at = time.monotonic()
     model = Model(round(arguments.model_mb * 1e6))
     async with (
         LocalCluster(directory, verifier_count=0, overrides=overrides) as cluster,
@@ -129,15 +137,16 @@ async def measure_join(arguments: argparse.Namespace, directory: Path) -> dict[s
                 await trainer.publish_step()
                 await trainer.publish_step()
                 await trainer.publish_merged_delta(DAY_SHARE, is_base=True)
-            await trainer.publish_merged_delta(BASE_SHARE, is_base=False)
-            await trainer.publish_step(BASE_SHARE / 2)
-            view = await cluster.ledger.query(GetRun())
-            assert view is not None
-            training = asyncio.create_task(trainer.publish_steps())
+                await trainer.publish_backlog()
+            # A new worker needs the backlog only after the snapshot, so the two overlap.
+            training = asyncio.create_task(trainer.publish_steps(arguments.case == "new"))
+            print(f"the worker starts after {time.monotonic() - started_at:.0f} s", flush=True)
             try:
                 result = await time_first_sample(cluster)
             finally:
                 training.cancel()
+            view = await cluster.ledger.query(GetRun())
+            assert view is not None
     return result | {
         "files_mb": {
             f"{each.base_version}-{each.version}": each.file.size // 10**6

@@ -35,7 +35,7 @@ class _Piece:
     index: int
     chunks: range
     timer: asyncio.TimerHandle
-    reserved_at: float = field(default_factory=time.monotonic)
+    reserved_at: float
     data: bytearray = field(default_factory=bytearray)
 
 
@@ -138,8 +138,8 @@ class Downloader:
             self._announce_to(source, is_reply=True)
             return
         index = self._choose_piece(mask, transfer.file.piece_count)
-        timer = transfer.reserve_pieces(1 << index)
-        source.piece = _Piece(transfer, index, transfer.file.get_chunks(index), timer)
+        timer, chunks = transfer.reserve_pieces(1 << index), transfer.file.get_chunks(index)
+        source.piece = _Piece(transfer, index, chunks, timer, time.monotonic())
         source.link.send_message(PieceChosen(index, encode_mask(transfer.open_mask)))
         if transfer is forwarded:
             self.request_forwarded(forwarded)
