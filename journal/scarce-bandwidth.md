@@ -60,16 +60,57 @@ fleet.worker_count=400 fleet.account_count=220 environment.weight_egress_mbit_s=
 On real processes, with seed 3, these 400 machines and one gateway process, token efficiency rose from 0.331 to 0.386, and weight traffic from 1,315 to 1,849 Mbit/s.
 Both runs were void (scheduling delays of 226 and 243 ms). The full workloads were not run again.
 
+The simulations of the sections above had a fault: a piece's start time came from the real clock, so pieces were overdue too early. With 14 GB, 5% of the bytes were duplicates.
+
+## Seeds and ranks
+
+Valid runs of that mesh gave 0.689 with 14 GB and 0.549 for `home-15gb`. The void runs had understated it, and the simulation is within about 0.03 of real processes.
+
+**The collapse with little egress** came from the seeds. Each uploader got one piece, so a mesh with fewer uploaders than the delta's 64 pieces never got a whole copy.
+The remaining pieces went to workers that depend on the operator, which do not pass them on. A seed grant now has enough pieces that the uploaders cover the delta three times.
+
+Three changes of the ranking and one of the seeds raised the result with 14 GB. These simulations have one gateway process, are measured from 210 to 330 s, and give the mean fresh share of seeds 1 and 2:
+
+| Mesh | 14 GB, 375 machines, 200 Mbit/s | `home-15gb`, 500 machines, 250 Mbit/s |
+|---|---|---|
+| Before | 0.713 | 0.493 and 0.498, in two repeats |
+| **After** | 0.746 | 0.493 |
+| After, but uploads count fully toward a worker's value, not by a third | 0.731 | 0.505 |
+| After, but a horizon of 8 versions, not 24 | 0.741 | 0.483 |
+| Only larger seed grants, seeds within half of the egress, not 15%, and uploads by 0.4 | 0.735 | 0.504 |
+
+The slower average of tokens (0.1 instead of 0.25 a step) was not measured alone. Counting uploads by a third is a trade: it gains 0.015 with 14 GB, and costs about as much in `home-15gb`, whose sharers are few.
+With a third seed, `home-15gb` had 0.481 before and 0.472 after. `home` (0.999) and `home-7b` (0.958, 0.957), at an eighth of `home`'s size and egress, did not change.
+
+| `home-15gb` with 200 machines | Before | After | After, with seeds of one piece |
+|---|---|---|---|
+| 100 Mbit/s, or 3.5 deltas per step; three seeds | 0.00 to 0.14 | 0.38 to 0.50 | 0.00 to 0.03 |
+| 50 Mbit/s; two seeds | 0.00 | 0.00 | |
+
+| Real processes | Before | After |
+|---|---|---|
+| 14 GB, `duration_s=540` | 0.689 | 0.727 |
+| The same with one gateway and half of the workers, accounts, egress, verifier slots and batch limits; seeds 1 and 2 | | 0.716, 0.747 |
+| `home-15gb` | 0.549 | 0.529, void (73 ms) |
+
+The full-size run with 14 GB predates the faster decay of an idle worker's value.
+
 ### What remains
 
-The uplinks are now full, so further gains must come from who gets the bytes. Both targets are probably still missed.
+`home-15gb` misses its 0.626. Its ceiling of 0.68 ignores routers, and is 0.63 without the uplinks that cannot punch. Of the simulated supply, about half reaches workers that stay fresh,
+9% is forwarded, 15% is idle, and a fifth carries old deltas to workers that never catch up. Those bytes are spare mostly in a step's first 6 s, while the new delta spreads, and in its last 10 s.
+A late worker seems unable to use them: a server with 24 sources got 1.3 deltas per step.
 
-- The ceiling ignores routers. Without the uplinks that cannot punch, which reach only open ports, the full `home-15gb` has 0.63 instead of 0.68, about its target.
-- Stale forwarders download 10 to 15% of all bytes.
-- A sharer's uploads count toward its value, although it would forward while stale too. Weighting them by 0.4, planning with all of the offered rates and forwarding
-  for four receivers gave 0.04, 0.008 and 0.006 more on three seeds, and 0.015 with 14 GB. That is within the noise, so it was not kept; repeat it with more seeds.
-- Real processes have a mean token lag of 2.8, and stay 0.11 below the simulation's fresh share. A factor of 4 instead of 64 for workers that depend on the operator cut the
-  simulated lag from about 1.6 to 1.2 in one run, at the same fresh share.
+These gained nothing beyond the noise in either workload. All but the last three ran with the simulation's fault.
+
+- Planning with up to 1.8 times the offered rates, and a lower rank for workers outside the plan.
+- Linking late workers only to fresh sources, and offering old deltas only on an idle uplink.
+- Forwarding for 2 to 5 receivers, with shorter or longer queues, or with 20 sources.
+- More receivers for stale sources.
+- A longer wait before a piece is overdue.
+- Cancelling queued pieces that the receiver has got elsewhere.
+
+48 sources instead of 24 gave `home-15gb` about 0.02, for twice the links, and was not kept.
 
 ## Joins in a lasting shortage
 
@@ -96,6 +137,6 @@ Not built. The simulation was run with several trackers that divide the workers 
 | 500 Mbit/s | 0.538 | 0.522 | 0.230 |
 | 200 Mbit/s | 0.503 | 0.217 | 0.000, from 210 to 390 s |
 
-At 250 Mbit/s for each process, or nine deltas per step, one mesh would gain 0.02, which is within the noise. **At 4.5 deltas per step or less, the whole mesh falls behind together.** It did so before
-the changes to offers too (0.078 and 0.000 with 200 Mbit/s), and with four processes also without the joins' reserved rate. Egress and workers for each process fell together in these runs, but 200 workers gave
-both 0.522 and 0.217, so the egress matters. The likely cause, not confirmed, is that each process must seed its own copies. Try seeding ahead of all other grants before building a shared mesh.
+At 250 Mbit/s for each process, or nine deltas per step, one mesh would gain 0.02, which is within the noise. The collapse in the other columns predates the [larger seed grants](#seeds-and-ranks).
+With those, 500 machines and 250 Mbit/s give 0.472 with one process and 0.311 with two (three seeds). So one mesh would gain at four deltas per step for each process.
+The shipped workloads have 17 or more, and an operator gets the same gain by running fewer processes.

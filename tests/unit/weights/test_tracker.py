@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from rollex.protocol import swarm
 from rollex.protocol.manifests import StoredFile
 from rollex.weights.cache.chunks import ChunkCache
-from rollex.weights.swarm.grants import Root
-from rollex.weights.swarm.member import Member, Reach
+from rollex.weights.swarm.grants import GrantQueue, Root
+from rollex.weights.swarm.member import Edge, Member, Reach
+from rollex.weights.swarm.pieces import Catalog, count_pieces
 from rollex.weights.swarm.prober import Prober
 from rollex.weights.swarm.tracker import Tracker
 from tests.support.waiting import wait_until
@@ -53,7 +54,7 @@ class Gateway:
 
     def serve_requests(self, *requests):
         """Queue (member, version) pairs behind a grant, and return the members in their turns."""
-        self.tracker.grants.start_version(3600)
+        self.tracker.grants.start_version(3600, [])
         self.grants.clear()
         self.request_version(self.add_member(), -1)
         for request in requests:
@@ -219,3 +220,26 @@ async def test_worker_that_rejects_every_source_learns_few_addresses(gateway):
             gateway.tracker.handle_request(member, swarm.LinkChanged(link_id, False))
         await asyncio.sleep(0.01)
     assert len(seen) == 36
+
+
+async def test_seed_grants_cover_the_delta_with_fewer_uploaders_than_pieces(gateway):
+    delta = gateway.chain.artifacts[-1]
+    delta = replace(delta, file=replace(delta.file, size=64 * 1024), min_piece_count=64)
+    catalog, grants = Catalog(), []
+    catalog.set_manifest(replace(gateway.chain.manifest, artifacts=[delta]))
+    assert count_pieces(delta) == 64
+    queue = GrantQueue([Root("", 1)], catalog)
+    uploaders = [Member(index, LOOPBACK, grants.append, 1) for index in range(20)]
+    for uploader in uploaders:
+        uploader.receivers[1] = Edge(1, uploader, uploader)
+    queue.start_version(30, uploaders)
+    for uploader in uploaders:
+        queue.add_forwarder(uploader, delta.file.index_digest)
+        queue.end_grant(uploader, swarm.GrantEnded(0))
+    queue.close()
+    seeded_pieces = {
+        offset // 1024 % 64
+        for grant in grants
+        for offset in range(grant.offset, grant.offset + grant.byte_count, 1024)
+    }
+    assert seeded_pieces == set(range(64))

@@ -5,7 +5,7 @@ import heapq
 import itertools
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from rollex.protocol.manifests import Artifact
@@ -22,8 +22,11 @@ _MAX_GRANT_S = 0.5
 # A new delta starts with this many copies, spread piece by piece over workers that upload.
 _SEED_COPY_COUNT = 6
 # They take at most this share of the egress, on which workers that cannot punch depend.
-_MAX_SEED_SHARE = 0.15
+_MAX_SEED_SHARE = 0.5
 _MIN_SEED_RECEIVER_COUNT = 8
+# Each uploader gets one seed grant, sized so that all of them cover the delta this many times. A
+# piece that no uploader has would have to come from the operator for every worker.
+_SEED_COVERAGE = 3
 # Uploaders that are still busy with an older file get up to this many of them. Otherwise nobody
 # could get ahead of those, and the whole fleet would fall behind together.
 _FORWARDED_COPY_COUNT = 2
@@ -60,6 +63,7 @@ class GrantQueue:
         self._catalog = catalog
         self._step_s = math.inf
         self._seed_count = self._forwarded_count = 0
+        self._seed_piece_count = 1
         self._forwarders: dict[Member, None] = {}
         # Grants cover a file in rotation, so that all pieces are equally common among peers.
         self._offsets: dict[bytes, int] = {}
@@ -71,7 +75,7 @@ class GrantQueue:
         self._ranked_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
-    def start_version(self, step_s: float) -> None:
+    def start_version(self, step_s: float, members: Iterable[Member]) -> None:
         delta = self._catalog.newest_delta
         self._step_s, self._offsets, self._ranked_at = step_s, {}, 0.0
         self._seed_count = self._forwarded_count = 0
@@ -81,6 +85,9 @@ class GrantQueue:
             copy_count = min(max(copy_count, _FORWARDED_COPY_COUNT), _SEED_COPY_COUNT)
             self._seed_count = round(copy_count * count_pieces(delta))
             self._forwarded_count = _FORWARDED_COPY_COUNT * count_pieces(delta)
+            uploader_count = max(1, sum(map(_can_spread, members)))
+            covered_count = _SEED_COVERAGE * count_pieces(delta)
+            self._seed_piece_count = math.ceil(covered_count / uploader_count)
         self._forwarders.clear()
 
     def add_forwarder(self, member: Member, index_digest: bytes) -> None:
@@ -173,7 +180,7 @@ class GrantQueue:
             del self._forwarders[member]
             if member not in self._grants and self._is_seed(member, delta):
                 self._send_grant(member, delta, root)
-                self._forwarded_count -= 1
+                self._forwarded_count -= self._seed_piece_count
             if self._forwarded_count <= 0:
                 self._forwarders.clear()
 
@@ -207,8 +214,9 @@ class GrantQueue:
         digest, size = artifact.file.index_digest, max(1, artifact.file.size)
         piece_bytes = size / count_pieces(artifact)
         if self._is_seed(member, artifact):
-            self._seed_count -= 1
-            priority, piece_count = Priority.FORWARDED, 1
+            max_count = max(1, round(_MAX_SHARE_WITH_PEERS * count_pieces(artifact)))
+            priority, piece_count = Priority.FORWARDED, min(self._seed_piece_count, max_count)
+            self._seed_count -= piece_count
         else:
             # At a lower priority, a busy root would send a join less than its reserved rate.
             priority = Priority.FORWARDED if is_reserved else self._choose_priority(artifact)

@@ -17,6 +17,8 @@ _RESERVED_DELTAS_PER_STEP = 2
 _MIN_RESERVED_SHARE, _MAX_RESERVED_SHARE = 0.1, 0.2
 # A join loses its position after this many times its route's bytes, so it cannot block the queue.
 _MAX_ROUTE_COUNT = 4
+# The deltas that are added to a short route, since they appear while it is downloaded.
+_LATER_DELTA_COUNT = 8
 # How much time that was spent waiting for a free root is made up for.
 _MAX_CATCH_UP_S = 1.0
 _MAX_JOIN_COUNT = 100_000
@@ -39,7 +41,9 @@ class JoinQueue:
 
     def add_join(self, member: Member, index_digest: bytes) -> None:
         if member.worker_id not in self._joins:
-            max_bytes = _MAX_ROUTE_COUNT * self._catalog.get_cost(index_digest)
+            route_bytes = self._catalog.get_route_bytes(index_digest)
+            route_bytes += _LATER_DELTA_COUNT * self._catalog.median_delta_bytes
+            max_bytes = _MAX_ROUTE_COUNT * route_bytes
             self._joins[member.worker_id] = _Join(next(self._positions), max_bytes)
             if len(self._joins) > _MAX_JOIN_COUNT:
                 del self._joins[next(iter(self._joins))]

@@ -11,6 +11,8 @@ from rollex.protocol.swarm import SwarmNotice
 _VALUE_PER_CLAIMED_SLOT = 0.01
 _MAX_CLAIMED_SLOT_COUNT = 16
 _CLAIMED_UPLOAD_VALUE = 0.1
+# A stale worker uploads too, for a download of about this share. Fresh weights save only that.
+_FORWARDING_COST_SHARE = 1 / 3
 # A router is taken to prevent hole punching after this many failures, and more for each success.
 _PUNCH_FAILURES_PER_SUCCESS = 3
 
@@ -43,6 +45,9 @@ class Member:
     is_on_probation: bool = True
     # Whether its slots have been taken at their word, or its tokens been counted.
     is_rated: bool = False
+    # The steps that `token_value` has averaged, and how many of the last ones had no tokens.
+    rated_step_count: int = 0
+    idle_step_count: int = 0
     # The version that its requests imply, and the newest for whose delta its sources have credit.
     held_version: int = -1
     credited_version: int = -1
@@ -80,7 +85,7 @@ class Member:
         claimed_value = _VALUE_PER_CLAIMED_SLOT * self.claimed_slot_count
         if self.receivers:
             claimed_value += _CLAIMED_UPLOAD_VALUE
-        return max(self.token_value + self.upload_value, claimed_value)
+        return max(self.token_value + _FORWARDING_COST_SHARE * self.upload_value, claimed_value)
 
     @property
     def reach(self) -> Reach:

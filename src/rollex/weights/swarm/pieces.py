@@ -10,7 +10,7 @@ from rollex.weights.format.index import DELTA_PIECE_COUNT
 # A smaller piece is not worth its three messages.
 _MIN_PIECE_BYTES = 1024
 # A receiver that has caught up is expected to stay for this many versions.
-HORIZON_VERSION_COUNT = 8
+HORIZON_VERSION_COUNT = 24
 # A receiver that asks one sender for more copies of a file within a step comes after all others.
 MAX_COPY_COUNT = 3
 EXCESS_RANK_FACTOR = 1e-6
@@ -67,7 +67,7 @@ class Catalog:
         self.artifacts: dict[bytes, Artifact] = {}
         self.newest_delta: Artifact | None = None
         self.step_s = math.inf
-        self.median_delta_bytes = 0
+        self.median_delta_bytes = self._horizon_bytes = 0
         self._costs: dict[bytes, float] = {}
 
     def set_manifest(self, manifest: Manifest) -> None:
@@ -79,13 +79,13 @@ class Catalog:
         self.newest_delta = deltas[-1] if deltas else None
         sizes = sorted(delta.file.size for delta in deltas) or [0]
         self.median_delta_bytes = sizes[len(sizes) // 2]
-        horizon_bytes = 1 + HORIZON_VERSION_COUNT * self.median_delta_bytes
+        self._horizon_bytes = 1 + HORIZON_VERSION_COUNT * self.median_delta_bytes
         # By version, the bytes of the cheapest route from it to the newest one.
         later_bytes: dict[int | None, int] = {}
         self._costs = {}
         for artifact in reversed(artifacts):
             cost = artifact.file.size + later_bytes.get(artifact.version, 0)
-            self._costs.setdefault(artifact.file.index_digest, cost + horizon_bytes)
+            self._costs.setdefault(artifact.file.index_digest, cost + self._horizon_bytes)
             later_bytes[artifact.base_version] = min(
                 cost, later_bytes.get(artifact.base_version, cost)
             )
@@ -93,6 +93,10 @@ class Catalog:
     def get_cost(self, index_digest: bytes) -> float:
         """Return the bytes to catch up from this file on and then keep up; 0 if it is unlisted."""
         return self._costs.get(index_digest, 0)
+
+    def get_route_bytes(self, index_digest: bytes) -> float:
+        """Return the bytes to catch up from this file on; 0 if it is unlisted."""
+        return max(0, self.get_cost(index_digest) - self._horizon_bytes)
 
     def compute_rank(self, index_digest: bytes, receiver_value: float) -> float:
         """Return a receiver's value per byte that it needs to catch up and to keep up.

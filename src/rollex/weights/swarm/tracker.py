@@ -136,7 +136,7 @@ class Tracker:
         for member in self._members:
             member.granted_bytes.clear()
         self._mesh.start_version()
-        self.grants.start_version(manifest.step_duration_s)
+        self.grants.start_version(manifest.step_duration_s, self._members)
 
     def _set_held_version(self, member: Member, version: int) -> None:
         member.held_version = version

@@ -5,7 +5,11 @@ from collections.abc import Collection
 
 from rollex.weights.swarm.member import Member
 
-_SMOOTHING = 0.25
+# Tokens arrive in whole samples, so a step's count is noisy. The first steps get a plain mean.
+_MIN_TOKEN_SMOOTHING = 0.1
+_UPLOAD_SMOOTHING = 0.25
+# A fresh worker without tokens for more steps than this has stopped, and loses its value sooner.
+_MAX_IDLE_STEP_COUNT, _IDLE_SMOOTHING = 2, 0.25
 # A worker that only claims to be behind cannot keep its value for long.
 _STALE_DECAY = 0.03
 # A new uploader starts as an average worker, since it can deliver nothing before it gets a piece.
@@ -30,10 +34,10 @@ class ValueMeter:
             if member.held_version >= min_version:
                 if value:
                     slot_values.append(value / max(1, member.claimed_slot_count))
-                member.token_value += _SMOOTHING * (value - member.token_value)
+                _update_token_value(member, value)
             else:
                 member.token_value *= 1 - _STALE_DECAY
-            member.upload_value += _SMOOTHING * (member.copy_count - member.upload_value)
+            member.upload_value += _UPLOAD_SMOOTHING * (member.copy_count - member.upload_value)
             member.is_rated |= member.token_count > 0
             member.token_count, member.copy_count = 0, 0.0
         self._slot_value = statistics.median(slot_values or [0.0])
@@ -57,3 +61,12 @@ class ValueMeter:
             self._remembered_values[member.worker_id] = member.token_value
             if len(self._remembered_values) > _MAX_REMEMBERED_COUNT:
                 del self._remembered_values[next(iter(self._remembered_values))]
+
+
+def _update_token_value(member: Member, step_value: float) -> None:
+    member.rated_step_count += 1
+    member.idle_step_count = 0 if step_value else member.idle_step_count + 1
+    is_idle = member.idle_step_count > _MAX_IDLE_STEP_COUNT
+    min_smoothing = _IDLE_SMOOTHING if is_idle else _MIN_TOKEN_SMOOTHING
+    smoothing = max(min_smoothing, 1 / (1 + member.rated_step_count))
+    member.token_value += smoothing * (step_value - member.token_value)
