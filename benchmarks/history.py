@@ -1,25 +1,20 @@
 """Measures the history of a 30-day run: 864 million samples in steps of 10,000, from 3,000 workers.
 
-    python -m benchmarks.history DIRECTORY
+    python -m benchmarks.history
 
 The records are synthetic, and a page is generated when it is read. That time is left out, and so
-is the network. The backup in DIRECTORY is of a 365-day run. Its files are sparse and not read.
+is the network.
 """
 
 import asyncio
 import hashlib
 import random
-import sys
-import tempfile
 import time
 from collections.abc import Awaitable
-from pathlib import Path
 from typing import Any, cast
-from unittest import mock
 
 import msgspec
 
-from rollex.admin import backup, backup_file
 from rollex.admin.bans import trace_worker
 from rollex.admin.history import find_pages, read_page
 from rollex.cluster.clients import Clients
@@ -34,8 +29,6 @@ from rollex.protocol.samples import Sample, SampleState
 SAMPLE_COUNT = 864_000_000
 STEP_SAMPLE_COUNT = 10_000
 PAGE_COUNT = SAMPLE_COUNT // SAMPLES_PER_ARCHIVE_PAGE
-VOLUMES_PER_YEAR = 40_100
-VOLUME_BYTES = 14_780_000
 WORKER_COUNT = 3000
 MAX_LAG = 4
 
@@ -128,30 +121,6 @@ async def measure_history() -> None:
     await run.print_cost("ban report", trace_worker(clients, [ban], step_count=1000))
 
 
-async def measure_backup(directory: Path) -> None:
-    exchange = Exchange()
-    for visibility in ("public", "private"):
-        (directory / visibility).mkdir()
-    for index in range(VOLUMES_PER_YEAR):
-        exchange.blobs.keep_forever(digest := hashlib.sha256(b"%d" % index).digest(), VOLUME_BYTES)
-        with (directory / "private" / digest.hex()).open("wb") as file:
-            file.truncate(VOLUME_BYTES)
-    clients = Clients(mock.Mock(), mock.Mock())
-    with (
-        mock.patch.object(backup, "_list_public_digests", return_value=set()),
-        mock.patch.object(backup, "_copy_blobs"),
-        mock.patch.object(backup_file, "_read_blob_file") as read_file,
-    ):
-        for _ in range(2):
-            read_file.reset_mock()
-            started_at = time.perf_counter()
-            await backup.copy_to_backup(clients, [exchange.state], directory)
-    duration_s, read_bytes = time.perf_counter() - started_at, read_file.call_count * VOLUME_BYTES
-    print(f"update of a year's backup: {duration_s:.1f} s, and {read_bytes / 1e9:.1f} GB to read")
-
-
 if __name__ == "__main__":
     print_record_sizes()
     asyncio.run(measure_history())
-    with tempfile.TemporaryDirectory(dir=sys.argv[1]) as backup_directory:
-        asyncio.run(measure_backup(Path(backup_directory)))

@@ -3,14 +3,19 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from rollex.admin.abandonment import build_abandonment
-from rollex.admin.backup_file import BackupWriter, lock_backup, open_backup_writer
+from rollex.admin.backup_file import (
+    BackupWriter,
+    lock_backup,
+    open_backup_writer,
+    verify_blob_files,
+)
 from rollex.admin.cells import call_cells, list_cell_indexes, update_cell
 from rollex.admin.checkpoint_record import write_checkpoint_record
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
@@ -68,8 +73,17 @@ async def write_backup(
         preserve = partial(
             preserve_superseded_backup, path, previous, start_run_id=positions[0].run_id
         )
+        # Before the ledger pins anything for this backup, since a large directory takes minutes.
+        intact_names = await verify_blob_files(path)
         attempt_backup = partial(
-            _attempt_backup, config, clients, path, kept_count, skipped_indexes, preserve
+            _attempt_backup,
+            config,
+            clients,
+            path,
+            intact_names,
+            kept_count,
+            skipped_indexes,
+            preserve,
         )
         for index in range(MAX_ATTEMPTS - 1):
             try:
@@ -83,6 +97,7 @@ async def _attempt_backup(
     config: Config,
     clients: Clients,
     path: Path,
+    intact_names: Container[str],
     kept_count: int | None,
     skipped_indexes: Sequence[int],
     preserve_previous: Callable[[State], None],
@@ -98,6 +113,7 @@ async def _attempt_backup(
             config,
             clients,
             path,
+            intact_names,
             kept_count,
             skipped_indexes,
             preserve_previous,
@@ -110,6 +126,7 @@ async def _complete_backup(
     config: Config,
     clients: Clients,
     path: Path,
+    intact_names: Container[str],
     kept_count: int | None,
     skipped_indexes: Sequence[int],
     preserve_previous: Callable[[State], None],
@@ -132,7 +149,9 @@ async def _complete_backup(
     reduce_to_backup(state, remote_states, deleted_digests=deleted_digests)
     await asyncio.to_thread(preserve_previous, state)
     record_copy = partial(_record_progress, clients, replace(start, is_copied=True))
-    await copy_to_backup(clients, [state, *remote_states], path, payloads, record_copy)
+    await copy_to_backup(
+        clients, [state, *remote_states], path, payloads, record_copy, intact_names
+    )
     try:
         await _record_progress(clients, completion)
     except RollexError as error:
@@ -214,6 +233,7 @@ async def copy_to_backup(
     path: Path,
     payloads: dict[bytes, bytes] | None = None,
     record_copy: Callable[[], Awaitable[None]] | None = None,
+    intact_names: Container[str] = (),
 ) -> None:
     """`payloads` are private blobs that have already been read, by digest.
 
@@ -221,9 +241,11 @@ async def copy_to_backup(
     """
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
-    needed_sizes = {key: size for s in states for key, size in list_needed_blobs(s).items()}
+    needed_digests = {digest for state in states for digest in list_needed_blobs(state)}
     snapshots = (Exchange(state).encode_snapshot() for state in states)
-    with open_backup_writer(path, *snapshots, needed_sizes=needed_sizes) as writer:
+    with open_backup_writer(
+        path, *snapshots, needed_digests=needed_digests, intact_names=intact_names
+    ) as writer:
         for digest, data in (payloads or {}).items():
             await asyncio.to_thread(writer.add_blob, digest, data, is_public=False)
             listed_digests.add(digest)

@@ -5,6 +5,7 @@ name. A later backup to the directory writes only the blobs that are new or dama
 a new name and lists its blobs, so a copy that deletes last holds a whole backup at every moment.
 """
 
+import asyncio
 import contextlib
 import errno
 import io
@@ -13,7 +14,7 @@ import os
 import re
 import shutil
 import tarfile
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import Protocol
@@ -28,8 +29,6 @@ from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
 
 BACKUP_FORMAT = 1
-# About the most that one update reads of the unchanged files of a backup directory.
-MAX_VERIFIED_BYTES = 16 * 2**30
 _HEADER_NAME = "backup.json"
 _STATE_NAME = "state"
 # The group is a sequence number, which the archive of 0.5.0 lacks.
@@ -81,30 +80,16 @@ class ArchiveWriter:
 
 
 class _DirectoryWriter:
-    """Reads back the files that have changed since the previous backup, and in turn the others."""
-
-    def __init__(self, directory: Path, needed_sizes: Mapping[bytes, int]) -> None:
+    def __init__(self, directory: Path, intact_names: Container[str]) -> None:
         self._directory = directory
-        self._needed_sizes = needed_sizes
+        self._intact_names = intact_names
         self.blob_names: set[str] = set()
-        archives = _list_archives(directory)
-        self._sequence_number = archives[0][0] if archives else 0
-        self._previous_backup_at_ns = archives[0][1].stat().st_mtime_ns if archives else 0
-        # A power of two, so that the turns stay the same while the backup grows.
-        self._turn_count = 1 << (sum(needed_sizes.values()) // MAX_VERIFIED_BYTES).bit_length()
 
     def reuse_blob(self, digest: bytes, *, is_public: bool) -> bool:
         name = _format_member_name(digest, is_public)
-        try:
-            status = (self._directory / name).stat()
-        except FileNotFoundError:
+        if not (self._directory / name).exists():
             return False
-        needs_reading = (
-            status.st_size != self._needed_sizes.get(digest)
-            or status.st_mtime_ns >= self._previous_backup_at_ns
-            or (int.from_bytes(digest[:4]) - self._sequence_number) % self._turn_count == 0
-        )
-        if needs_reading and _read_blob_file(self._directory, name) is None:
+        if name not in self._intact_names and _read_blob_file(self._directory, name) is None:
             return False
         self.blob_names.add(name)
         return True
@@ -120,13 +105,26 @@ def lock_backup(path: Path) -> contextlib.AbstractContextManager[None]:
     return lock_directory(path) if path.is_dir() else lock_output_file(path)
 
 
+async def verify_blob_files(path: Path) -> set[str]:
+    """Read every blob file of a backup directory, and return the names of the intact ones."""
+    try:
+        names = _list_member_names(path)
+    except OSError as error:
+        raise RollexError(f"cannot read {path}: {error}") from error
+    return {name for name in names if await asyncio.to_thread(_read_blob_file, path, name)}
+
+
 @contextlib.contextmanager
 def open_backup_writer(
-    path: Path, *states: bytes, needed_sizes: Mapping[bytes, int] | None = None
+    path: Path,
+    *states: bytes,
+    needed_digests: Container[bytes] = (),
+    intact_names: Container[str] = (),
 ) -> Iterator[BackupWriter]:
     """The previous backup in the file or directory `path` stays whole until the block succeeds.
 
-    Of the blobs that an interrupted update has left, only those of `needed_sizes` can be reused.
+    Of the blobs that an interrupted update has left, only `needed_digests` can be reused. Each
+    reused file is read first, unless it is among the `intact_names` from `verify_blob_files`.
     """
     if not path.is_dir():
         with _create_archive(path) as archive:
@@ -138,8 +136,8 @@ def open_backup_writer(
     try:
         for visibility in _BLOB_FLAGS:
             Disk().create_directory(path / visibility)
-        _delete_unlisted_files(path, needed_sizes or ())
-        writer = _DirectoryWriter(path, needed_sizes or {})
+        _delete_unlisted_files(path, needed_digests)
+        writer = _DirectoryWriter(path, intact_names)
         yield writer
         _replace_archives(path, states, writer.blob_names)
     except (OSError, RollexError) as error:

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import re
 import shutil
 import tarfile
@@ -8,6 +9,7 @@ import msgspec
 import pytest
 
 from rollex.admin import backup as backup_module
+from rollex.admin import backup_file
 from rollex.admin import restore as restore_module
 from rollex.admin.backup_file import read_backup
 from rollex.cluster.clients import Clients, open_clients
@@ -267,6 +269,33 @@ async def backup_path(request, cluster, tmp_path):
 async def update_backup(cluster, path):
     async with open_clients(config := load_node_config(cluster, 0)) as clients:
         return await backup_module.write_backup(config, clients, path, 1)
+
+
+async def test_update_finds_every_silently_damaged_file_before_it_pins_anything(cluster, tmp_path):
+    (path := tmp_path / "hourly").mkdir()
+    await train_steps(cluster.config_path, 0)
+    await update_backup(cluster, path)
+    _, expected_digests = read_backup_contents(path)
+    file_paths = list(path.glob("p*/*"))
+    damaged_path = max(file_paths, key=lambda each: each.stat().st_size)
+    damaged_path.write_bytes(bytes(damaged_path.stat().st_size))
+    os.utime(damaged_path, (0, 0))
+    keep_staging, read_counts = backup_module.keep_staging, []
+
+    def record_start(*arguments):
+        read_counts.append(read_file.call_count)
+        return keep_staging(*arguments)
+
+    with (
+        mock.patch.object(
+            backup_file, "_read_blob_file", wraps=backup_file._read_blob_file
+        ) as read_file,
+        mock.patch.object(backup_module, "keep_staging", record_start),
+    ):
+        await update_backup(cluster, path)
+    # Only the damaged file is read again.
+    assert (read_counts, read_file.call_count) == ([len(file_paths)], len(file_paths) + 1)
+    assert read_backup_contents(path)[1] == expected_digests
 
 
 async def test_evicted_backup_leaves_the_previous_one(cluster, backup_path, monkeypatch):

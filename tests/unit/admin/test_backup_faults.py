@@ -1,14 +1,12 @@
 """Damaged files, interrupted copies and overlapping writers of backups and exports."""
 
 import errno
-import os
 import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from rollex.admin import backup_file
 from rollex.admin.backup_file import ArchiveWriter, open_backup_writer, read_backup
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError, RollexError
@@ -25,8 +23,7 @@ def directory(tmp_path):
 
 
 def write_backup(path, state, blobs):
-    sizes = {compute_digest(data): len(data) for data in blobs}
-    with open_backup_writer(path, state, needed_sizes=sizes) as writer:
+    with open_backup_writer(path, state) as writer:
         for data in blobs:
             if not writer.reuse_blob(compute_digest(data), is_public=False):
                 writer.add_blob(compute_digest(data), data, is_public=False)
@@ -53,26 +50,6 @@ def test_an_update_rewrites_a_damaged_file(directory, content):
         read_contents(directory)
     write_backup(directory, *SECOND)
     assert read_contents(directory) == SECOND
-
-
-def test_a_large_backup_reads_changed_files_at_once_and_the_others_in_turn(directory, monkeypatch):
-    blobs = {b"page %03d" % index for index in range(64)}
-    monkeypatch.setattr(backup_file, "MAX_VERIFIED_BYTES", 17 * len(b"page 000"))
-    write_backup(directory, b"first", blobs)
-    for data in blobs:
-        get_blob_path(directory, data).write_bytes(bytes(len(data) - (data == b"page 000")))
-        if data != b"page 001":
-            os.utime(get_blob_path(directory, data), (0, 0))
-
-    def list_intact_blobs():
-        return {data for data in blobs if get_blob_path(directory, data).read_bytes() == data}
-
-    write_backup(directory, b"second", blobs)
-    assert {b"page 000", b"page 001"} <= list_intact_blobs()
-    assert len(list_intact_blobs()) < len(blobs) / 2
-    for _ in range(3):
-        write_backup(directory, b"later", blobs)
-    assert read_contents(directory) == (b"later", blobs)
 
 
 def test_a_damaged_file_that_the_state_does_not_need_is_ignored(directory):
@@ -138,7 +115,7 @@ def test_an_update_first_deletes_what_an_interrupted_one_has_left_and_it_does_no
     with pytest.raises(KeyboardInterrupt):
         interrupt_backup(directory, [b"needed", b"old checkpoint"], KeyboardInterrupt())
     get_blob_path(directory, b"partial").with_suffix(".tmp").touch()
-    with open_backup_writer(directory, b"second", needed_sizes={compute_digest(b"needed"): 6}):
+    with open_backup_writer(directory, b"second", needed_digests={compute_digest(b"needed")}):
         assert list_files(directory) == expected
         assert read_contents(directory) == FIRST
 
