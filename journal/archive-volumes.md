@@ -23,20 +23,24 @@ Each record is written twice. Merging waits while a backup runs, as reduction do
 
 | Cost after a year | Change |
 |---|---|
-| A start read back 592 GB, and the node was unhealthy and refused backups meanwhile | Archived blobs outside the newest 4 GiB of packs are left to the scrub. Only a recent pack can have a torn write, and pinned blobs are always read |
+| A start read back 592 GB, and the node refused backups meanwhile | It still reads everything, but a backup needs only the node's log |
 | The scan of 13,368 packs took 11.2 s with an empty page cache | 16 threads: 3.7 s. With a full cache, 3.1 and 2.5 s |
 | Loops over all packs raised an idle node from 0.10 to 0.24 cores | Their intervals grow with the count of packs: 0.12 |
-| Each backup read the whole directory, to find damaged files | It reads files with another size or a newer modification time, and at most about 16 GiB of the others, in turn |
+| Each backup read the whole directory, while consumed batches stayed pinned | It reads the directory before it pins anything |
 | The blob table was one frame | It is sent in parts |
 
-The backup's rule is a trade-off. Below 16 GiB nothing changes. After a year, silent damage to a file is found within 64 updates instead of one, and a restore fails until then.
-Reading everything would take 20 minutes of each hour at 500 MB/s, during which consumed batches stay pinned.
+Two ways to read less were built (commit 84363669) and withdrawn, because both reported as intact what they had not read:
+
+| Option | Gain after a year | Why not |
+|---|---|---|
+| A start leaves archived blobs outside the newest 4 GiB of packs to the scrub | The node is healthy after 19 to 23 s, not 20 minutes | A disk may return corrupt, and the operator may lose the next one once status names no node. The scrub needs 20 hours for a pass, so faults that the model allows could destroy every copy of a volume |
+| An update reads changed files, and 16 GiB of the others in turn | 21 s instead of 20 minutes | One silently damaged file fails the whole restore, and up to 63 updates in a row reported success for such a backup |
 
 No field of the state grew with the count of versions over 1,800 steps, apart from those that a setting bounds.
 
 ## Result
 
-`benchmarks/aged_restore.py` builds 40,000 machines and 40,100 volumes. The packs are sparse files of their real size, so the scan is real but the 4 GiB of reads are of holes.
+`benchmarks/aged_restore.py` builds 40,000 machines and 40,100 volumes. The packs are sparse files of their real size, so the scan is real but the reads are of holes. These runs had the first withdrawn option.
 Three nodes, two gateways, the other roles and a load of 333 samples/s shared three cores. Memory is the sum of the resident sizes of a node's processes.
 
 | | Before | Now |
@@ -44,6 +48,5 @@ Three nodes, two gateways, the other roles and a load of 333 samples/s shared th
 | Memory of a node | 4.9 GB | 0.61 to 0.68 GB; the highest sample was 0.84 |
 | Snapshot | 414 MB | 25 MB, most of it machines |
 | From a restart of all nodes to the first acknowledgement | 66 s | 7.3, 11.4 and 7.4 s; with an empty page cache 8.6, 10.4 and 8.4 s |
-| Until all nodes are healthy | | 19 to 23 s |
 
 On a smaller state with real content, five volumes stayed readable after each of the three disks had been replaced in turn under load, and after a backup and its restore.

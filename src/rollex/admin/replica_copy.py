@@ -122,7 +122,7 @@ async def _wait_for_durable_commits(ledger: LedgerClient, node_index: int | None
                 serving = [
                     n
                     for n in nodes
-                    if n and n.has_current_data and node_index in (None, n.node_index)
+                    if n and n.has_current_log and node_index in (None, n.node_index)
                 ]
                 node = min(serving, key=lambda each: each.role == "leader", default=None)
                 if node and _get_durable_commit_index(node) >= commit_index:

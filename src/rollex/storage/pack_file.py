@@ -88,10 +88,7 @@ class Pack:
         self.path = path
         self.descriptor = disk.open_file(path)
         # A recycled file is larger than its records.
-        status = os.fstat(self.descriptor)
-        self.file_bytes = status.st_size
-        # As of the opening.
-        self.modified_at_ns = status.st_mtime_ns
+        self.file_bytes = os.fstat(self.descriptor).st_size
         self.end_offset = 0
         # Every digest ever indexed in this pack, and the count and size of those that still are.
         # Unlike a list, a dict of bytes is not visited by the cyclic garbage collector.

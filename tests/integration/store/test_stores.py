@@ -283,30 +283,30 @@ async def test_damaged_store_is_repaired_before_the_check_completes(
     await cluster.wait_for_copies(0, digests, len(digests))
 
 
-async def test_start_leaves_only_old_kept_blobs_to_later_reads(
+async def test_store_is_not_current_before_it_has_repaired_an_archived_blob(
     cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(store_maintenance, "RECENT_PACK_BYTES", -1)
     monkeypatch.setattr(store_maintenance, "SCRUB_PAUSE_S", 1e6)
-    kept, pinned = blobs = create_blobs(2)
-    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs, is_bulk=True))
-    await cluster.wait_for_copies(0, digests, 2)
+    [page] = create_blobs(1)
+    digests = cluster.pin_upload(await cluster.client.put_blobs([page], is_bulk=True))
+    await cluster.wait_for_copies(0, digests, 1)
     for table in cluster.tables:
-        table.keep_forever(digests[0], len(kept))
-    cluster.unpin_blobs(digests[:1])
+        table.keep_forever(digests[0], len(page))
+    cluster.unpin_blobs(digests)
     await cluster.stop_store(0)
     directory = cluster.directories[0]
-    for blob in blobs:
-        flip_bit(directory, blob)
+    flip_bit(directory, page)
 
-    cluster.feeds[0].start_repair_check()
-    await cluster.start_store(0)
-    await wait_until(lambda: cluster.feeds[0].is_repaired)
-
-    contents = b"".join(path.read_bytes() for path in directory.iterdir())
-    assert pinned in contents
-    assert kept not in contents
-    await cluster.wait_for_copies(0, digests, 2)
+    feed = cluster.feeds[0]
+    with mock.patch.object(feed, "create_update", wraps=feed.create_update) as create_update:
+        await cluster.start_store(0)
+        await wait_until(
+            lambda: any(
+                call.args[0].is_registered and call.args[0].unrepaired_count == 0
+                for call in create_update.call_args_list
+            )
+        )
+    assert any(page in path.read_bytes() for path in directory.iterdir())
 
 
 async def test_page_is_read_without_its_volume_and_from_an_intact_copy(

@@ -3,10 +3,11 @@
 import itertools
 from unittest import mock
 
+import msgspec
 import pytest
 
 from rollex.admin import replica_copy
-from rollex.ledger.client.replica_protocol import NodeStatus
+from rollex.ledger.client.replica_protocol import KEPT_BLOBS_REASON, NodeStatus
 from rollex.protocol.errors import UnavailableError
 
 LEADER = NodeStatus(1, "leader", commit_index=5, durable_index=5)
@@ -34,3 +35,8 @@ async def test_backup_fails_if_its_node_stays_unready(status, monkeypatch):
     monkeypatch.setattr(replica_copy, "CATCH_UP_TIMEOUT_S", 0.2)
     with pytest.raises(UnavailableError, match="back up another node"):
         await replica_copy._wait_for_durable_commits(create_ledger(itertools.repeat(status)), 0)
+
+
+async def test_backup_copies_the_log_of_a_node_whose_store_is_verifying_its_archive():
+    status = msgspec.structs.replace(FOLLOWER, waiting_reason=KEPT_BLOBS_REASON)
+    assert await replica_copy._wait_for_durable_commits(create_ledger([status] * 2), 0) == status

@@ -50,7 +50,6 @@ class _BlobRecord(Struct, gc=False):
     # While it is missing: the local time from which it is overdue, and whether it counts as such.
     overdue_at_s: float = 0.0
     is_overdue: bool = False
-    has_failed_read: bool = False
 
 
 class Inventory:
@@ -133,11 +132,6 @@ class Inventory:
         is_exempt = self.is_registered and record.check_number == self._check_number
         return not (record.is_verified or is_exempt)
 
-    def is_unread_kept_blob(self, digest: bytes) -> bool:
-        """Whether the blob is live but not pinned, and no read of it has failed."""
-        record = self._records.get_shard(digest).get(digest)
-        return bool(record and record.is_live and not (record.is_pinned or record.has_failed_read))
-
     def create_feed_request(self, disk_bytes: int = 0) -> FeedRequest:
         completed_check_id = None if self._pinned_unrepaired_count else self._check_id
         request = FeedRequest(
@@ -195,8 +189,6 @@ class Inventory:
     def record_corruption(self, digest: bytes, now_s: float) -> None:
         """Note that the local copy failed its checksum or could not be read."""
         record = self._records.get_shard(digest).get(digest)
-        if record is not None:
-            record.has_failed_read = True
         if record is not None and record.is_verified:
             record.is_verified = False
             record.check_number = self._check_number

@@ -4,8 +4,7 @@ import asyncio
 import logging
 import math
 import random
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from itertools import accumulate
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from prometheus_client import Counter
@@ -14,7 +13,7 @@ from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
-from rollex.storage.blob_batch import BULK_FLAG, Blob
+from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader, ReadResult
@@ -24,8 +23,6 @@ from rollex.transport.backoff import Backoff
 COMPACTION_CHECK_INTERVAL_S = 0.25
 SCRUB_BYTES_PER_S = 8 * 2**20
 SCRUB_PAUSE_S = 60.0
-# At a start, archived records are read back only from the most recently written packs.
-RECENT_PACK_BYTES = 4 * 2**30
 # Payloads that arrive together mostly die together, so every wait frees packs without copying
 # (journal/blob-store-latency.md). Compaction runs while garbage exceeds both MIN_GARBAGE_BYTES and
 # a ratio to the live bytes. Under a disk limit the ratio follows the space that is left.
@@ -59,7 +56,6 @@ class Maintenance:
         self._directory = directory
         self._reader = reader
         self._writer = writer
-        self._old_packs = _find_old_packs(directory.packs)
 
     async def complete_scans(self) -> None:
         """Repeat the scans that failed at the start, until they succeed or repair has ended."""
@@ -126,23 +122,6 @@ class Maintenance:
             digests = digests[result.answered_count :]
             yield result
 
-    def accept_old_copies(self, digests: list[bytes]) -> list[bytes]:
-        """Leave old bulk blobs that are not pinned to the scrub, and return the other digests.
-
-        No write to an old pack was in progress at a crash. Each copy is accepted once, so one that
-        has failed a read is repaired.
-        """
-        accepted = [
-            digest
-            for digest in digests
-            if (location := self._directory.find_location(digest))
-            and location.pack in self._old_packs
-            and location.flags & BULK_FLAG
-            and self._inventory.is_unread_kept_blob(digest)
-        ]
-        self._inventory.record_copies(accepted)
-        return [digest for digest in digests if digest not in accepted]
-
     def record_verified_blobs(self, blobs: list[Blob]) -> list[bytes]:
         """Return the digests of `blobs`, less those that were collected during their read."""
         digests = [blob.digest for blob in blobs if blob.digest in self._directory.index]
@@ -162,13 +141,6 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
-
-
-def _find_old_packs(packs: Iterable[Pack]) -> set[Pack]:
-    newest_first = sorted(packs, key=lambda pack: pack.modified_at_ns, reverse=True)
-    newer_bytes = accumulate((pack.file_bytes for pack in newest_first), initial=0)
-    pairs = zip(newest_first, newer_bytes, strict=False)
-    return {pack for pack, byte_count in pairs if byte_count > RECENT_PACK_BYTES}
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:

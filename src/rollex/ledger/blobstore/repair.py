@@ -113,7 +113,6 @@ class Repairer:
     async def _verify_local_copies(self, digests: list[bytes]) -> tuple[list[bytes], list[bytes]]:
         """Return the digests without an intact local copy, and those of them that may have one."""
         verified, unreadable = set(), []
-        digests = self._maintenance.accept_old_copies(digests)
         async for result in self._maintenance.read_blobs(digests):
             unreadable += result.unreadable_digests
             verified.update(self._maintenance.record_verified_blobs(result.blobs))

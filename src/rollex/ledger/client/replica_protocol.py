@@ -47,6 +47,11 @@ OVERLOADED = b"\3"
 NEEDS_ROOT = b"\4"
 
 # Each is a `waiting_reason` that is given only if no other applies.
+# None has a count of blobs, because the replica logs every change of its reason.
+KEPT_BLOBS_REASON = (
+    "its blob store is verifying and fetching archive pages, ban evidence and the payloads that "
+    "are kept for export"
+)
 STORE_BEHIND_REASON = "its blob store lacks blobs that another store has; check its link and disk"
 STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
 # A `waiting_reason` that only the operator can end.
@@ -113,3 +118,8 @@ class NodeStatus(Struct, frozen=True):
     def has_current_data(self) -> bool:
         """Whether the node is in service, or its store only failed to take further blobs."""
         return self.waiting_reason in (None, STORE_FULL_REASON, STORE_BEHIND_REASON)
+
+    @property
+    def has_current_log(self) -> bool:
+        """Like `has_current_data`, but its store may still be reading an old run's archive back."""
+        return self.has_current_data or self.waiting_reason == KEPT_BLOBS_REASON

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.ledger.client.replica_protocol import (
+    KEPT_BLOBS_REASON,
     LOST_DISKS_REASON,
     STORE_BEHIND_REASON,
     STORE_FULL_REASON,
@@ -13,11 +14,6 @@ from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.errors import RefusedError
 
 _STORE_REASON = "its blob store is verifying and fetching the payloads that may still be trained on"
-# Without the count of blobs, because the replica logs every change of its reason.
-_KEPT_BLOBS_REASON = (
-    "its blob store is verifying and fetching archive pages, ban evidence and the payloads that "
-    "are kept for export"
-)
 
 
 def describe_role(node: Node) -> str:
@@ -64,7 +60,7 @@ def _describe_store(core: ReplicaCore) -> str | None:
     if not core.is_store_current:
         return _STORE_REASON
     if core.unrepaired_blob_count:
-        return _KEPT_BLOBS_REASON
+        return KEPT_BLOBS_REASON
     if core.is_store_full:
         return STORE_FULL_REASON
     return STORE_BEHIND_REASON if core.overdue_blob_count else None
