@@ -93,7 +93,7 @@ With a third seed, `home-15gb` had 0.481 before and 0.472 after. `home` (0.999) 
 | The same with one gateway and half of the workers, accounts, egress, verifier slots and batch limits; seeds 1 and 2 | | 0.716, 0.747 |
 | `home-15gb` | 0.549 | 0.529, void (73 ms) |
 
-The full-size run with 14 GB predates the faster decay of an idle worker's value.
+The full-size runs with 14 GB and of `home-7b` (0.934) predate the faster decay of an idle worker's value.
 
 ### What remains
 
@@ -139,4 +139,4 @@ Not built. The simulation was run with several trackers that divide the workers 
 
 At 250 Mbit/s for each process, or nine deltas per step, one mesh would gain 0.02, which is within the noise. The collapse in the other columns predates the [larger seed grants](#seeds-and-ranks).
 With those, 500 machines and 250 Mbit/s give 0.472 with one process and 0.311 with two (three seeds). So one mesh would gain at four deltas per step for each process.
-The shipped workloads have 17 or more, and an operator gets the same gain by running fewer processes.
+`home-15gb` has 17, and an operator gets the same gain by running fewer processes.
