@@ -49,7 +49,8 @@ of plain files reached 39,000 on that disk. The event loop would allow 50,000. I
 **The verifier.** It already scored in batches, but of the policy's size, which the workloads' model sets to 1. Batches now hold 50 ms of scoring.
 Its lease renewals also visited every running audit in every poll. `cpu-cost` with 10,000 workers and 1,250 audit slots, one run each: the scan was 14% of the
 interpreter's samples, and the process fell from 378 to 348. Most of the rest is the model's audits, which keep every slot busy.
-I have no alternating measurement of the batch size alone. Under `saturate` on five cores, the verifier and its scorer take 136 to 147, and the learner 51 to 57.
+The batch size alone, in two later alternating pairs: 450 and 515 with batches of one, 369 and 440 with batches by time. All these runs overloaded
+the five cores, and missed the acknowledgement latency by far. The stores took 345 to 439 in them, at about a quarter of the registry's rate. Under `saturate` on five cores, the verifier and its scorer take 136 to 147, and the learner 51 to 57.
 
 ## What did not pay
 
