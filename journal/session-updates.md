@@ -25,9 +25,13 @@ A gap in the operations' sequence, as after a restore or 30 s of isolation, ends
 
 A lost gateway's sessions count as seen until its last operation. So a session that was already silent can keep its leases for up to 13 s more than before.
 
-Standby and throttled demands were repeated with each heartbeat. A process now repeats about 100 a second, plus four for each that succeeded. Up to 800 waiting sessions per process see no change.
+Standby and throttled demands were repeated with each heartbeat. A process now repeats about 90 a second for each wait reason, plus four for each that succeeded. Up to 800 waiting sessions per process see no change.
 An acknowledgement or a release still repeats a demand at once. I rejected a token bucket, which five keys at the message limit would have drained, and the waiting lists, whose
 rotation takes minutes when only some sessions can succeed.
+
+The first version gave each session a fixed interval, shared by all reasons. Sessions that were refused together, as after a gateway's failover, then all waited together, and no success raised the rate.
+Now each heartbeat draws whether it retries. With 10,000 sessions on standby at one process and a stub ledger, 90% had a lease 62 to 102 s after a capacity loss with the fixed interval, and after 9 s with the draw.
+Keys that are throttled on purpose still lengthen the retries of other throttled sessions at their process, by 1 s for each 90 keys.
 
 ## Each step alone
 

@@ -146,9 +146,10 @@ class DemandTracker:
             "_channel",
             "_demand",
             "_has_new_demand",
+            "_heartbeat_gap_s",
             "_is_closed",
             "_on_refusal",
-            "_refused_at",
+            "_paced_reason",
         ),
         *("_request_count", "_reservations", "_slot_count", "_updater", "_waiting_list"),
         *("_waiting_lists", "_worker_id", "heard_at", "meter", "session_id", "wait_reason"),
@@ -178,8 +179,9 @@ class DemandTracker:
         self._reservations: list[Reservation] = []
         # The last that the ledger was told.
         self._slot_count = 0
-        # When the ledger gave one of `OWN_WAIT_REASONS`. None once that may have ended.
-        self._refused_at: float | None = None
+        # The one of `OWN_WAIT_REASONS` that the ledger gave. None once it may have ended.
+        self._paced_reason: WaitReason | None = None
+        self._heartbeat_gap_s = 0.0
         self._waiting_list: WaitingList | None = None
         self._request_count = 0
         self._has_new_demand = False
@@ -191,9 +193,10 @@ class DemandTracker:
 
     def update_demand(self, demand: Demand) -> None:
         if self.wait_reason is _OLD_VERSION and demand.version != self._demand.version:
-            self._refused_at = None
+            self._paced_reason = None
         self._demand, self._reservations = demand, demand.reservations
-        self.heard_at = self._updater.get_time()
+        now = self._updater.get_time()
+        self._heartbeat_gap_s, self.heard_at = now - self.heard_at, now
         self._has_new_demand = True
         self._serve_new_demand()
 
@@ -204,7 +207,7 @@ class DemandTracker:
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
         if self.wait_reason in _LIMIT_REASONS:
-            self._refused_at, self._has_new_demand = None, True
+            self._paced_reason, self._has_new_demand = None, True
             self._serve_new_demand()
 
     def fetch_changes(self) -> None:
@@ -259,12 +262,11 @@ class DemandTracker:
         """Return the demand's count, or 0 if it has to wait for a probe or a later heartbeat."""
         count, admission = self._demand.count, self._waiting_lists.admission
         if count == 0:
-            self._refused_at = None
+            self._paced_reason = None
             self._join_list(None)
         elif self._waiting_list is None:
-            if (refused_at := self._refused_at) is not None and (
-                self.heard_at - refused_at < self._updater.retry_interval_s
-            ):
+            reason = self._paced_reason
+            if reason is not None and not self._updater.draw_retry(reason, self._heartbeat_gap_s):
                 return 0
             if admission.trackers or self._updater.is_shedding_leases:
                 self._join_list(admission)
@@ -335,11 +337,10 @@ class DemandTracker:
             self._join_list(self._waiting_lists.find_list(grant.wait_reason))
             if self._waiting_list is not None and grant.wait_reason is not None:
                 self._waiting_list.reason = grant.wait_reason
-            if grant.leases and self._refused_at is not None:
-                self._updater.served_retry_count += 1
-            self._refused_at = (
-                self._updater.get_time() if grant.wait_reason in OWN_WAIT_REASONS else None
-            )
+            if grant.leases and self._paced_reason is not None:
+                self._updater.served_retry_counts[self._paced_reason] += 1
+            is_paced = grant.wait_reason in OWN_WAIT_REASONS
+            self._paced_reason = grant.wait_reason if is_paced else None
         elif self._demand.count == 0:
             self._join_list(None)
         elif self._waiting_list is not None:

@@ -5,6 +5,7 @@ The process reports each session whose heartbeats stop (journal/session-updates.
 """
 
 import asyncio
+import random
 import secrets
 import time
 from collections import Counter
@@ -28,9 +29,9 @@ OWN_WAIT_REASONS = frozenset(
 
 OnResult: TypeAlias = Callable[[SessionUpdates], None]
 
-# All sessions that wait for one of `OWN_WAIT_REASONS` together retry at about this rate,
+# All sessions that wait for the same of `OWN_WAIT_REASONS` together retry at about this rate,
 # plus `_RETRIES_PER_SUCCESS` times the rate at which retries get a lease.
-_RETRIES_PER_SECOND = 100
+_RETRIES_PER_SECOND = 90
 _RETRIES_PER_SUCCESS = 4
 # An operation with this many demands and silences, or their reserved segments, takes no more.
 _MAX_RECORDS_PER_OPERATION = 1024
@@ -56,10 +57,10 @@ class SessionUpdater:
         # By ID, the sessions whose watch the ledger has confirmed.
         self.watched: dict[int, WatchedSession] = {}
         self.latest_version = 0
-        # The least time between the retries of a session that waits for its own reason.
-        self.retry_interval_s = 0.0
-        # Since `retry_interval_s` was computed.
-        self.served_retry_count = 0
+        # By its own wait reason, the mean time between the retries of a session.
+        self._retry_intervals_s: dict[WaitReason, float] = {}
+        # Since those were computed.
+        self.served_retry_counts = Counter[WaitReason]()
         self._intake = intake
         # The newest operation. It takes more records until the intake starts its next command.
         self._operation = UpdateSessions(1 + secrets.randbits(62), 0)
@@ -88,6 +89,13 @@ class SessionUpdater:
         self._record_count += 1 + segment_count
         return operation
 
+    def draw_retry(self, reason: WaitReason, heartbeat_gap_s: float) -> bool:
+        """Return whether a heartbeat repeats its refused demand.
+
+        With a fixed interval, sessions that were refused together would all wait together.
+        """
+        return random.random() * self._retry_intervals_s.get(reason, 0.0) <= heartbeat_gap_s
+
     def end_watch(self, session: WatchedSession) -> None:
         if self.watched.get(session.session_id) is session:
             del self.watched[session.session_id]
@@ -100,10 +108,11 @@ class SessionUpdater:
         cutoff, sessions = self.get_time() - MISSED_HEARTBEAT_S, self.watched.values()
         for session in [each for each in sessions if each.heard_at < cutoff]:
             self.end_watch(session)
-        waiting_count = len([each for each in sessions if each.wait_reason in OWN_WAIT_REASONS])
-        success_rate = self.served_retry_count / GATEWAY_RENEWAL_INTERVAL_S
-        retry_rate = _RETRIES_PER_SECOND + _RETRIES_PER_SUCCESS * success_rate
-        self.retry_interval_s, self.served_retry_count = waiting_count // retry_rate, 0
+        waiting_counts = Counter([each.wait_reason for each in sessions])
+        for reason in OWN_WAIT_REASONS:
+            success_rate = self.served_retry_counts.pop(reason, 0) / GATEWAY_RENEWAL_INTERVAL_S
+            retry_rate = _RETRIES_PER_SECOND + _RETRIES_PER_SUCCESS * success_rate
+            self._retry_intervals_s[reason] = waiting_counts[reason] // retry_rate
         # During an outage, renewals would only fill the queue.
         if sessions and (not self._unanswered_count or self.is_ledger_reachable):
             counts = Counter([each.version for each in sessions])

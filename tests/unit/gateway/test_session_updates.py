@@ -3,7 +3,7 @@
 import copy
 import random
 from collections import Counter
-from unittest.mock import Mock
+from unittest.mock import Mock, NonCallableMock
 
 import pytest
 
@@ -11,8 +11,10 @@ from rollex.exchange.cell.scheduling.reservations import extend_reservations
 from rollex.gateway.demands import WaitingLists
 from rollex.protocol.commands import AddBan
 from rollex.protocol.errors import Reason
-from rollex.protocol.messages import Demand, Reservation, WaitReason
+from rollex.protocol.messages import Demand, Grant, Reservation, WaitReason
+from rollex.protocol.operations import SessionUpdates
 from rollex.protocol.queries import GetStatus
+from rollex.protocol.samples import Lease
 from rollex.protocol.seeds import disclose_keys
 from rollex.protocol.segments import Segment, count_tokens
 from tests.support.demands import HarnessTracker, HarnessUpdater
@@ -222,3 +224,53 @@ def test_many_refused_demands_are_retried_at_a_bounded_rate_until_their_reason_e
     assert all(each.grants[-1].wait_reason is WaitReason.OLD_VERSION for each in connections)
     connections[0].send_demand(1, version=1)
     assert connections[0].grants[-1].leases
+
+
+class RefusingLedger:
+    """Refuses each session's demands with its entry in `reasons`, or else grants a lease."""
+
+    def __init__(self, reasons):
+        self.reasons, self.time_ms, self.served_ids = reasons, 0, set()
+        self.updater, self.channel = HarnessUpdater(self), NonCallableMock(is_closed=False)
+        self.channel.send_message = lambda _: None
+        self.channel.budget.credit_leases = lambda _: None
+        self.trackers = [
+            HarnessTracker(0, key, self.channel, self.updater, WaitingLists(), None)
+            for key in reasons
+        ]
+
+    def apply_operation(self, operation):
+        grants = [self.serve_request(request) for request in operation.requests]
+        return SessionUpdates(grants, [], {}, 0, False, [])
+
+    def serve_request(self, request):
+        if reason := self.reasons[request.session_id]:
+            return Grant([], [], reason)
+        self.served_ids.add(request.session_id)
+        return Grant([Lease(1, 0, 0, 0, 0)], [], None)
+
+    def run_seconds(self, seconds):
+        for _ in range(seconds):
+            self.time_ms += 1000
+            for tracker in self.trackers[self.time_ms // 1000 % 8 :: 8]:
+                tracker.update_demand(Demand(0, int(tracker.session_id not in self.served_ids), 0))
+            self.updater.renew_sessions()
+
+
+@pytest.mark.parametrize("standby_s", [10, 30])
+def test_sessions_that_went_on_standby_together_resume_soon_after_a_capacity_loss(standby_s):
+    ledger = RefusingLedger(dict.fromkeys(range(6000), WaitReason.STANDBY))
+    ledger.run_seconds(standby_s)
+    ledger.reasons = dict.fromkeys(ledger.reasons)
+    ledger.run_seconds(12)
+    assert len(ledger.served_ids) > 5400
+
+
+def test_sessions_that_wait_for_another_reason_do_not_delay_those_on_standby():
+    reasons = dict.fromkeys(range(6000), WaitReason.THROTTLED)
+    standby_ids = range(6000, 6100)
+    ledger = RefusingLedger(reasons | dict.fromkeys(standby_ids, WaitReason.STANDBY))
+    ledger.run_seconds(10)
+    ledger.reasons |= dict.fromkeys(standby_ids)
+    ledger.run_seconds(8)
+    assert ledger.served_ids == {*standby_ids}
