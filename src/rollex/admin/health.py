@@ -12,6 +12,7 @@ from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, load_admin_token
 from rollex.protocol.errors import RollexError
 from rollex.transport.addresses import format_address
+from rollex.transport.listeners import WILDCARD_HOSTS
 
 
 def list_admin_ports(config_path: Path, role: str) -> dict[str, int]:
@@ -34,8 +35,14 @@ def list_admin_ports(config_path: Path, role: str) -> dict[str, int]:
     return {part: getattr(config.admin, f"{part}_port") for part in parts}
 
 
-async def find_health_problem(config: Config, host: str, port: int) -> str | None:
-    """Return why the process on `host` and `port` is unhealthy, or None if it is healthy."""
+async def find_health_problem(config: Config, host: str | None, port: int) -> str | None:
+    """Return why the process on `host` and `port` is unhealthy, or None if it is healthy.
+
+    Without `host`, ask this machine at the address on which its processes listen.
+    """
+    certified_name = _find_own_name(config) if host in (None, LOOPBACK_HOST) else None
+    if host is None:
+        host = LOOPBACK_HOST if config.listen_host in WILDCARD_HOSTS else config.listen_host
     url = f"{'https' if config.tls else 'http'}://{format_address(host, port)}/health"
     headers = {"Authorization": f"Bearer {load_admin_token(config)}"}
     timeout = aiohttp.ClientTimeout(total=2 * HEALTH_TIMEOUT_S)
@@ -45,7 +52,7 @@ async def find_health_problem(config: Config, host: str, port: int) -> str | Non
             session.get(
                 url,
                 ssl=load_client_context(config) or True,
-                server_hostname=_find_own_name(config) if host == LOOPBACK_HOST else None,
+                server_hostname=certified_name,
             ) as response,
         ):
             if response.ok:
@@ -68,8 +75,8 @@ def _find_own_name(config: Config) -> str | None:
     with contextlib.suppress(OSError, ValueError):
         content = (config.credentials_directory / Credential.CERTIFICATE).read_bytes()
         hosts = _list_certified_hosts(x509.load_pem_x509_certificate(content))
-        if hosts and LOOPBACK_HOST not in hosts:
-            return hosts[0].replace("*", "any")
+        if hosts:
+            return LOOPBACK_HOST if LOOPBACK_HOST in hosts else hosts[0].replace("*", "any")
     return None
 
 

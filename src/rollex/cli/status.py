@@ -66,7 +66,9 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
 
 def check_health(
     role: Annotated[CheckedRole | None, typer.Argument()] = None,
-    host: Annotated[str, typer.Option(help="The machine that runs the role.")] = "127.0.0.1",
+    host: Annotated[
+        str | None, typer.Option(help="The machine that runs the role. Default: this one.")
+    ] = None,
     config_path: ConfigOption = None,
 ) -> None:
     """Ask each process of a role whether it can do its job, and say why training has stopped.

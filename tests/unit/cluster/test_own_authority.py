@@ -77,11 +77,11 @@ async def create_fleet(tmp_path, is_root_first=True, uses_common_names=False):
     return tmp_path / "fleet"
 
 
-def serve_health(config):
+def serve_health(config, host="127.0.0.1"):
     async def check_health():
         pass
 
-    return serve_http(create_admin_app(check_health), "127.0.0.1", 0, load_server_context(config))
+    return serve_http(create_admin_app(check_health), host, 0, load_server_context(config))
 
 
 @pytest.mark.parametrize("is_root_first", [True, False])
@@ -124,6 +124,18 @@ async def test_health_check_on_loopback_expects_the_name_of_its_own_host(
         async with serve_health(config) as port:
             assert await find_health_problem(config, "127.0.0.1", port) is None
             assert "not valid for" in await find_health_problem(other_config, "127.0.0.1", port)
+
+
+@pytest.mark.parametrize(
+    ("listen_host", "address"), [("0.0.0.0", "127.0.0.1"), ("127.0.0.2", "127.0.0.2")]
+)
+async def test_health_check_without_a_host_asks_the_address_of_listen_host(
+    tmp_path, listen_host, address
+):
+    fleet = await create_fleet(tmp_path)
+    config = load_config(fleet / "hosts" / HOSTS[0], {"listen_host": listen_host})
+    async with serve_health(config, address) as port:
+        assert await find_health_problem(config, None, port) is None
 
 
 def test_admin_token_works_as_it_is_written(tmp_path):
