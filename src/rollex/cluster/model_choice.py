@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from rollex.cluster.config.schema import apply_overrides
+from rollex.policies.hub import limit_etag_timeout
 from rollex.protocol.errors import ConfigError
 
 _DEFAULT_POLICY_NAME = "int8"
@@ -47,6 +48,7 @@ def _check_coverage(model: str, revision: str | None) -> None:
         if not path.parent.is_dir():
             from huggingface_hub import hf_hub_download
 
+            limit_etag_timeout()
             path = Path(
                 hf_hub_download(model, path.name, revision=revision, etag_timeout=_HUB_TIMEOUT_S)
             )

@@ -18,7 +18,7 @@ from typing import Any
 import torch
 import transformers
 from blake3 import blake3
-from huggingface_hub import HfApi, constants, scan_cache_dir, snapshot_download
+from huggingface_hub import HfApi, scan_cache_dir, snapshot_download
 from huggingface_hub.errors import (
     CacheNotFound,
     HfHubHTTPError,
@@ -27,6 +27,7 @@ from huggingface_hub.errors import (
 )
 from huggingface_hub.utils import disable_progress_bars
 
+from rollex.policies.hub import limit_etag_timeout
 from rollex.policies.huggingface.tokenizer import (
     EXTRA_FILE_PATTERNS,
     load_auto_tokenizer,
@@ -61,8 +62,6 @@ _PERMANENT_STATUSES = (
 # How long the Hub may take to answer, with cached files to use instead, and without.
 _HUB_TIMEOUT_WITH_CACHE_S = 10.0
 _HUB_TIMEOUT_S = 60.0
-# The client raises `OverflowError` with an `HF_HUB_ETAG_TIMEOUT` above 2**31 milliseconds.
-_MAX_ETAG_TIMEOUT_S = 86_400
 _FLOAT_TAG = "__float__"
 # An architecture without position embeddings may have neither key, and then has no limit.
 _CONTEXT_LENGTH_KEYS = ("max_position_embeddings", "max_seq_len")
@@ -221,8 +220,7 @@ def _download_files(model: str, revision: str | None) -> tuple[Path, Unavailable
 
     Raise `UnavailableError` if a retry may succeed.
     """
-    # The trainer's `from_pretrained` reads this value too.
-    constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _MAX_ETAG_TIMEOUT_S)
+    limit_etag_timeout()
     message = f"cannot load model {model!r} from the Hub"
     patterns = [*_FILE_NAMES, *EXTRA_FILE_PATTERNS]
     download = partial(snapshot_download, model, revision=revision, allow_patterns=patterns)
