@@ -1,5 +1,7 @@
 # Seven reproduction scripts no longer ran
 
+The scripts that this journal names are in the history of `tests/reproductions/`. They were deleted once their bugs had tests.
+
 Their copy of the history check had a proxy that expected log envelopes without a rules version. The replacements in
 tests/reproductions/history/ use tests/history_check/, with the same steps, timeouts and assertions.
 

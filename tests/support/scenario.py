@@ -109,9 +109,10 @@ class Scenario:
         self,
         worker_count: int = LOAD_WORKER_COUNT,
         choose_forgery: Callable[[], str | None] = lambda: None,
+        interval_s: float = LOAD_INTERVAL_S,
     ) -> None:
         for _ in range(worker_count):
-            load = self.create_worker().run_load(LOAD_INTERVAL_S, choose_forgery)
+            load = self.create_worker().run_load(interval_s, choose_forgery)
             self._load_tasks.append(asyncio.create_task(load))
 
     async def stop_load(self) -> None:

@@ -5,9 +5,11 @@ import contextlib
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -23,8 +25,8 @@ from rollex.weights.files import fetch_file, store_file
 from rollex.weights.format.index import encode_index
 from rollex.weights.swarm.http_source import PATH_PREFIX, HttpSource
 from rollex.weights.swarm.relay import FailoverSource, RelayOptions, RelayService
-from rollex.weights.swarm.server import SENT_BYTES
-from rollex.weights.swarm.tokens import create_token
+from rollex.weights.swarm.server import ACCESS_LIFETIME_S, SENT_BYTES
+from rollex.weights.swarm.tokens import create_token, verify_token
 from rollex.weights.swarm.transport import HttpTransport
 from tests.support.namespaces import skip_without_namespaces
 from tests.support.weights import LOOPBACK, VersionChain, fetch_status, open_swarm, serve_routes
@@ -143,6 +145,28 @@ async def test_relay_serves_its_cached_copy_only_with_a_valid_token(
                 for token in (valid, "", create_token(bytes(32), 0, digest), banned, foreign, valid)
             ]
     assert statuses == [200, 403, 403, 403, 403, 200]
+
+
+@pytest.mark.parametrize("kind", ["rollex", "nginx"])
+async def test_relay_does_not_ask_its_upstream_about_every_request(
+    chain: VersionChain, kind: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    request_count, digest = 64, chain.artifacts[0].file.index_digest
+    monkeypatch.setattr("rollex.gateway.weights.verify_token", verify := Mock(wraps=verify_token))
+    with contextlib.closing(PortReservations()) as ports:
+        port = ports.reserve_port()
+        async with (
+            open_swarm(chain, WeightServiceOptions()) as swarm,
+            run_server(build_command(kind, port, swarm.url, tmp_path), port),
+        ):
+            url, token = f"http://{LOOPBACK}:{port}", swarm.service.create_token(1)
+            assert await fetch_status(url, digest, token) == 200
+            initial_count, started_at = verify.call_count, time.monotonic()
+            for _ in range(request_count):
+                assert await fetch_status(url, digest, token) == 200
+            expiry_count = 1 + (time.monotonic() - started_at) // (ACCESS_LIFETIME_S / 2)
+    assert initial_count > 0
+    assert verify.call_count - initial_count <= expiry_count
 
 
 @pytest.mark.parametrize("is_relayed", [False, True])

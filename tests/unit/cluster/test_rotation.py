@@ -20,6 +20,7 @@ from rollex.cluster.config.credentials import (
     load_security,
 )
 from rollex.cluster.config.schema import load_config
+from rollex.cluster.config.writer import update_config_file
 from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning import certificates
 from rollex.cluster.provisioning.directories import create_local_cluster, replace_ledger_host
@@ -76,6 +77,19 @@ def test_workers_accept_a_rotation_from_a_copy_that_predates_two_others(tmp_path
     for name in ("own", "own", "copy"):
         signer = rotate_and_retire(tmp_path / name)
         assert open_as_worker(tmp_path / "worker", invite, signer) == DOCUMENT
+
+
+async def test_prepared_root_makes_earlier_invites_trust_a_public_certificate(tmp_path):
+    await run_rollex("init", fleet := tmp_path / "fleet", *INIT_FLAGS)
+    path = fleet / "rollex.toml"
+    trust = OperatorTrust(build_invite(load_config(path)), MemoryDisk())
+    update_config_file(path, {"gateway.certificate_file": "c", "gateway.key_file": "k"})
+    # None stands for the system's authorities.
+    assert None not in trust.list_authorities()
+    prepare_root(path, None)
+    signer = create_signer_loader(load_config(fleet / "hosts/a"))()
+    assert trust.open_document(signer.sign_document(DOCUMENT), PluginSpec) == DOCUMENT
+    assert None in trust.list_authorities()
 
 
 def test_a_copy_of_a_replaced_signing_key_works_only_on_workers_that_missed_that(tmp_path):

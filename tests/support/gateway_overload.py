@@ -1,4 +1,4 @@
-"""A sole gateway with a third of the CPU time that it needs ends up acknowledging nothing.
+"""Exits with 1 if a sole gateway with a third of the CPU time that it needs stops acknowledging.
 
 1,200 machines of `beacon` use one gateway. From 40 s on, SIGSTOP and SIGCONT limit its process to
 CPU_SHARE of the time that it used before. With --control there is no limit. It takes 3 minutes,
@@ -19,7 +19,7 @@ from rollex.bench.history.records import Result, Reveal
 
 CPU_SHARE = float(os.environ.get("CPU_SHARE", "0.33"))
 INTERVAL_S, LIMIT_START_S, LIMIT_END_S = 15, 40, 160
-WORKLOAD_PATH = Path(__file__).absolute().parents[3] / "benchmarks/workloads/beacon.toml"
+WORKLOAD_PATH = Path(__file__).absolute().parents[2] / "benchmarks/workloads/beacon.toml"
 SETTINGS = {
     "duration_s": 170,
     "measure_from_s": LIMIT_START_S,
