@@ -41,7 +41,7 @@ _NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]
 
 
 class AccountRow(msgspec.Struct, frozen=True):
-    """`reputation` is the number of checked, honest samples credited to each machine."""
+    """`reputation` is the number of checked, honest samples whose trust each machine gets."""
 
     name: AccountName
     machine_count: int

@@ -71,7 +71,7 @@ class WorkerImpact(Struct):
     # Its consumed samples of earlier runs, if this run started from an earlier run's checkpoint.
     # None if they are unknown, because 0.5.0 kept only the count of its account.
     inherited_consumed_count: int | None = 0
-    # Its audits and disputed overclaims that ended without a decision, in all runs.
+    # Its audits and disputed scores that ended without a decision, in all runs.
     undecided_check_count: int = 0
 
     def add_impact(self, other: "WorkerImpact") -> None:

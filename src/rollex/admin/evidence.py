@@ -77,7 +77,7 @@ def _check_scoring_rules(run: RunDescription, problem: Problem) -> None:
     if isinstance(environment, VersionedEnvironment) and environment.has_other_rules(problem):
         raise RollexError(
             "the worker signed the sample, but this release scores it under other rules than the "
-            "release that created the run, so it cannot judge the overclaim"
+            "release that created the run, so it cannot judge the reported score"
         )
 
 

@@ -64,7 +64,7 @@ async def wait_for_confirmations(clients: Clients) -> None:
     if description := _describe_pending_checks(cells):
         _logger.warning(
             "no verifier makes progress on %s. They end undecided, which costs a worker with an "
-            "audit or a mismatch the credit at stake",
+            "audit or a mismatch the trust at stake",
             description,
         )
 

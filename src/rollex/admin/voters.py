@@ -56,7 +56,7 @@ def _describe_kind_tolerance(voters: list[VoterStatus]) -> str:
     if count == 1:
         return "one verifier host, so no verifier fault is tolerated; start standbys, or add hosts"
     if usable_count < 2:
-        text = "bans and scores without a claim may wait"
+        text = "bans and unscored samples may wait"
     elif any(voter.is_excluded for voter in voters):
         text = "no second faulty host is tolerated"
     elif usable_count > 2:

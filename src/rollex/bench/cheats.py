@@ -40,7 +40,7 @@ FULL_REWARD = 1.0
 
 
 class CheatKind(StrEnum):
-    # True tokens with full reward claimed; rescoring catches it.
+    # True tokens with full reward reported; rescoring catches it.
     FAKE_SCORE = "fake-score"
     # A correct answer in place of the sampled tokens; only re-execution catches it.
     FORGE_TOKENS = "forge-tokens"
@@ -51,7 +51,7 @@ class CheatKind(StrEnum):
 
 
 class CheatingRunner:
-    """Passes each honest generation through `forge`, and claims full reward for the result."""
+    """Passes each honest generation through `forge`, and reports full reward for the result."""
 
     def __init__(self, runner: GenerationRunner, forge: Forger) -> None:
         self._runner = runner

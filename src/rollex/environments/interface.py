@@ -20,7 +20,7 @@ class ScoreStatus(StrEnum):
 class Score(Struct, frozen=True):
     value: float
     status: ScoreStatus = ScoreStatus.SCORED
-    # False if another release may disagree. No claim then convicts.
+    # False if another release may disagree. No reported score then convicts.
     is_reproducible: bool = True
     # False if correct machines often disagree, as with a judge model. One vote then decides.
     has_true_value: bool = True
@@ -39,10 +39,10 @@ class Environment(Protocol):
     Only the learner's machine calls `load_problems`; workers and verifiers download the result.
 
     One that is not deterministic may set `has_true_score = True` if its scores rarely vary. Two
-    verifier hosts must then agree to overrule a claim. Otherwise the first one's score counts.
+    verifier hosts must then agree to overrule a worker. Otherwise the first one's score counts.
     """
 
-    # Whether every machine gives a completion the same score. Only then is an overclaim fraud.
+    # Whether every machine gives a completion the same score. Only then is an inflated score fraud.
     is_deterministic: bool
     # Whether scoring executes generated code. A volunteer is told before any runs.
     runs_code: bool

@@ -73,7 +73,7 @@ class DecodeSteps(Request):
     limits: dict[int, TokenLimit]
 
 
-class ClaimScores(Request):
+class ReportScores(Request):
     """Gives the payloads again, with scores."""
 
     jobs: list[Job]
@@ -123,7 +123,7 @@ AnyRequest = (
     ComputeFingerprint
     | GetRunsCode
     | DecodeSteps
-    | ClaimScores
+    | ReportScores
     | CheckTools
     | ContinueEpisode
     | ScorePayloads

@@ -45,7 +45,7 @@ class _Server:
                     yield build_failure(error)
             case calls.DecodeSteps() | calls.CheckSegment() | calls.VerifyPayloads():
                 yield from self._answer_with_weights(request)
-            case calls.ClaimScores(jobs, payloads):
+            case calls.ReportScores(jobs, payloads):
                 for job, payload in zip(jobs, payloads, strict=True):
                     try:
                         yield engine.build_payload(job, decode_payload(payload).generation)

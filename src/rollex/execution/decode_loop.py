@@ -28,7 +28,7 @@ class EngineHandle(Protocol):
     ) -> DecodedSteps | Failure:
         """`limits` has those that changed, by sample ID. A `Failure` has ended all jobs."""
 
-    async def claim_scores(
+    async def report_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
     ) -> Sequence[bytes | Failure]:
         """Return `payloads` with scores. Unless `is_idle`, this must not delay `decode_steps`."""
@@ -313,7 +313,7 @@ class DecodeLoop:
                 self._set_result(job.sample_id, result)
         payloads = [output.payload for output in outputs]
         self._progress.on_generated([job.sample_id for job in jobs])
-        scored = await self._engine.claim_scores(jobs, payloads, is_idle=is_idle)
+        scored = await self._engine.report_scores(jobs, payloads, is_idle=is_idle)
         for job, output, payload in zip(jobs, outputs, scored, strict=True):
             result = payload if isinstance(payload, Failure) else Output(output.version, payload)
             self._set_result(job.sample_id, result)

@@ -186,7 +186,7 @@ class Engine:
             return build_failure(error)
 
     def build_payload(self, job: Job, generation: Generation) -> bytes | Failure:
-        """Encode `generation` with the score that a worker claims, if it can compute one."""
+        """Encode `generation` with the score that a worker reports, if it can compute one."""
         try:
             if self.environment is None or job.problem.reference is None:
                 return encode_payload(Payload(generation, None))

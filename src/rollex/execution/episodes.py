@@ -50,25 +50,25 @@ class Episode:
         turns = [turn.tolist() for turn in generation.split_turns()]
         return self._answer_turn(turns, generation.count_all_tokens(), generation.finish_reason)
 
-    def find_difference(self, claimed: Generation) -> str | None:
-        """Derive the turns and observations from the sampled tokens, and compare `claimed`'s."""
+    def find_difference(self, reported: Generation) -> str | None:
+        """Derive the turns and observations from the sampled tokens, and compare `reported`'s."""
         turns: list[list[int]] = []
-        token_ids, start, length = claimed.token_ids.tolist(), 0, 0
-        for observation in (*claimed.observations, None):
+        token_ids, start, length = reported.token_ids.tolist(), 0, 0
+        for observation in (*reported.observations, None):
             turn = token_ids[start : start + max(0, self._max_length - length)]
             turn_length = self._policy.find_turn_end(self._request, turn)
             turns.append(turn := turn[:turn_length])
             start, length = start + len(turn), length + len(turn)
-            claimed_end = len(token_ids) if observation is None else observation.position
-            if start != claimed_end or not (turn_length or length == self._max_length):
-                return f"turn {len(turns)} does not end after {claimed_end} sampled tokens"
+            reported_end = len(token_ids) if observation is None else observation.position
+            if start != reported_end or not (turn_length or length == self._max_length):
+                return f"turn {len(turns)} does not end after {reported_end} sampled tokens"
             reason = FinishReason.STOP if turn_length else FinishReason.LENGTH
             expected = self._answer_turn(turns, length, reason)
             if expected.token_ids != (observation and observation.token_ids.tolist()):
                 return f"the tool gives another output after turn {len(turns)}"
             length += len(expected.token_ids or ())
-        if claimed.finish_reason != expected.finish_reason:
-            return f"finish_reason is {claimed.finish_reason}; expected {expected.finish_reason}"
+        if reported.finish_reason != expected.finish_reason:
+            return f"finish_reason is {reported.finish_reason}; expected {expected.finish_reason}"
         return None
 
     def _answer_turn(

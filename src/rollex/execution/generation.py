@@ -45,10 +45,10 @@ class _ProcessEngine:
             raise EngineFaultError(result.detail)
         return result
 
-    async def claim_scores(
+    async def report_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
     ) -> Sequence[bytes | Failure]:
-        return await self._scorers.claim_scores(jobs, payloads, self._pool if is_idle else None)
+        return await self._scorers.report_scores(jobs, payloads, self._pool if is_idle else None)
 
     async def run_tool(self, job: Job, payload: bytes) -> list[int] | bytes | Failure:
         return await self._scorers.run_tool(job, payload)

@@ -38,7 +38,7 @@ class Job(Struct, frozen=True):
     position_seeds: PositionSeeds | None = None
     # Only for generation: the version of each token. A token also needs its seed.
     reservations: Segments = ()
-    # Only for scoring: the claim has already banned its worker.
+    # Only for scoring: the reported score has already banned its worker.
     is_evidence: bool = False
     # Only for scoring: this machine generated the payload, so its tools are not replayed.
     is_trusted: bool = False

@@ -33,7 +33,7 @@ class ScoringPool:
         self._mean_call_s = 0.0
         self._may_run_tool_code = False
 
-    async def claim_scores(
+    async def report_scores(
         self, jobs: list[Job], payloads: list[bytes], idle_engine: ChildPool | None
     ) -> Sequence[bytes | Failure]:
         """Return `payloads` with scores. Fast scoring runs in `idle_engine`, which saves a process.
@@ -83,7 +83,7 @@ class ScoringPool:
             started_at, is_timed = time.monotonic(), child.is_ready
             results = await run_jobs(
                 child,
-                lambda part: calls.ClaimScores(jobs[part], payloads[part]),
+                lambda part: calls.ReportScores(jobs[part], payloads[part]),
                 len(jobs),
                 calls.bytes_decoder,
                 self._options.score_timeout_s,

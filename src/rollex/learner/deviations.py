@@ -1,7 +1,7 @@
 """Measures how far a sample is from what the trainer's logits and the sample's seed would yield.
 
 A sampler picks the token that maximizes log-probability plus Gumbel noise, and the task's seeds
-fix the noise. Only the most probable tokens are compared with the claimed one, so a large
+fix the noise. Only the most probable tokens are compared with the reported one, so a large
 vocabulary stays on the trainer's device and needs little noise: journal/screen-any-trainer.md.
 """
 
@@ -33,12 +33,12 @@ _MAX_ROUNDING = 0.002
 class Deviation(NamedTuple):
     """How far a sample is from the trainer's distribution, in nats."""
 
-    # The most by which another token beats the claimed one, noise included.
+    # The most by which another token beats the reported one, noise included.
     margin: float
-    # The same if the claimed token has its claimed probability. That removes most of an honest
+    # The same if the reported token has its reported probability. That removes most of an honest
     # sample's drift, and none of a forgery's unless it falsifies the log-probability too.
     corrected_margin: float
-    # The root mean square difference between claimed and recomputed log-odds.
+    # The root mean square difference between reported and recomputed log-odds.
     log_odds_gap: float
 
 
@@ -46,7 +46,7 @@ _INFINITE_DEVIATION = Deviation(math.inf, math.inf, math.inf)
 
 
 class Candidates(NamedTuple):
-    """Each step's claimed token, then its most probable ones in order. Both are [step, column]."""
+    """Each step's reported token, then its most probable ones in order. Both are [step, column]."""
 
     token_ids: NDArray[np.int64]
     log_probabilities: _Values
@@ -115,8 +115,8 @@ def compare_candidates(
     # A token that the sampler may have cut off is a rival only by its distance from the cutoff.
     depths, exclusion = _measure_nucleus_distances(values, top_p) if top_p < 1 else (np.inf, 0.0)
     depths = np.where(token_ids[:, 1:] == token_ids[:, :1], -np.inf, depths)
-    claimed = generation.log_probabilities
-    closest = values[:, 0].clip(claimed - _MAX_ROUNDING, claimed + _MAX_ROUNDING)
+    reported = generation.log_probabilities
+    closest = values[:, 0].clip(reported - _MAX_ROUNDING, reported + _MAX_ROUNDING)
     gaps = _compute_log_odds(closest) - _compute_log_odds(values[:, 0])
     return Deviation(
         float(np.minimum(leads, depths).max(initial=exclusion)),
@@ -126,23 +126,23 @@ def compare_candidates(
 
 
 def _measure_nucleus_distances(values: _Values, top_p: float) -> tuple[_Values, float]:
-    """Return how far inside the nucleus each rival is, and how far outside any claimed token is.
+    """Return how far inside the nucleus each rival is, and how far outside any reported token is.
 
     A token crosses the cutoff if it trades ranks with others and the mass before it changes. The
     distance is the larger of those two changes, in nats, for the rank that needs the least.
     """
-    claimed, rivals = values[:, :1], values[:, 1:]
+    reported, rivals = values[:, :1], values[:, 1:]
     probabilities = np.exp(rivals)
     masses = probabilities.cumsum(axis=1)
     # In [step, rival, rank]. Behind the last rank, any part of the remaining mass may precede it.
     drops = rivals[:, :, None] - np.hstack([rivals, rivals[:, -1:]])[:, None]
-    before = np.hstack([masses, np.ones_like(claimed)])[:, None] - probabilities[:, :, None]
+    before = np.hstack([masses, np.ones_like(reported)])[:, None] - probabilities[:, :, None]
     before = np.maximum(before, (masses - probabilities)[:, :, None])
     with np.errstate(divide="ignore", invalid="ignore"):
         cutoff = _compute_log_odds(np.log(top_p))
         depths = np.maximum(drops, cutoff - _compute_log_odds(np.log(before))).min(axis=2)
         excesses = _compute_log_odds(np.log(masses)) - cutoff
-    return depths, float(np.minimum(rivals - claimed, excesses).max(initial=0.0))
+    return depths, float(np.minimum(rivals - reported, excesses).max(initial=0.0))
 
 
 def _select_from_array(

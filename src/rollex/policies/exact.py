@@ -8,36 +8,36 @@ from rollex.protocol.payloads import Generation
 _MATCH = Comparison(Agreement.MATCH)
 
 
-def find_first_mismatch(claimed: Generation, expected: Generation) -> int | None:
+def find_first_mismatch(reported: Generation, expected: Generation) -> int | None:
     """Return the first position at which the generations differ, or None if they are equal.
 
     If only the lengths or finish reasons differ, that is the length of the shorter one.
     """
-    count = min(len(claimed.token_ids), len(expected.token_ids))
-    differs = claimed.token_ids[:count] != expected.token_ids[:count]
-    differs |= claimed.log_probabilities[:count] != expected.log_probabilities[:count]
+    count = min(len(reported.token_ids), len(expected.token_ids))
+    differs = reported.token_ids[:count] != expected.token_ids[:count]
+    differs |= reported.log_probabilities[:count] != expected.log_probabilities[:count]
     position = int(np.argmax(differs)) if count else 0
     if count and differs[position]:
         return position
     has_same_end = (
-        len(claimed.token_ids) == len(expected.token_ids)
-        and claimed.finish_reason == expected.finish_reason
+        len(reported.token_ids) == len(expected.token_ids)
+        and reported.finish_reason == expected.finish_reason
     )
     return None if has_same_end else count
 
 
 def compare_exactly(
-    claimed: Generation, expected: Generation, token_count: int | None = None
+    reported: Generation, expected: Generation, token_count: int | None = None
 ) -> Comparison:
-    """If `claimed` is longer than `token_count`, only that many tokens are compared."""
-    position = find_first_mismatch(claimed, expected)
+    """If `reported` is longer than `token_count`, only that many tokens are compared."""
+    position = find_first_mismatch(reported, expected)
     if position is None or (
-        token_count is not None and token_count <= min(position, len(claimed.token_ids) - 1)
+        token_count is not None and token_count <= min(position, len(reported.token_ids) - 1)
     ):
         return _MATCH
     return Comparison(
         Agreement.MISMATCH,
-        f"position {position}: claimed {_describe_position(claimed, position)}, "
+        f"position {position}: reported {_describe_position(reported, position)}, "
         f"expected {_describe_position(expected, position)}",
     )
 

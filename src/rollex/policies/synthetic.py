@@ -237,12 +237,12 @@ class SyntheticReplay:
         self,
         policy: SyntheticPolicy,
         request: GenerationRequest,
-        claimed: Generation,
+        reported: Generation,
         length_factor: float = 1.0,
     ) -> None:
         self._plan_sample = functools.partial(policy.plan_sample, length_factor=length_factor)
         self._request = request
-        self._claimed = claimed
+        self._reported = reported
         self._sequence: SyntheticSequence | None = None
         self._checked_count = 0
 
@@ -253,19 +253,19 @@ class SyntheticReplay:
         self._sequence.append_tokens(weights.weights_hash, token_count)
         self._checked_count += token_count
         expected = self._sequence.build_generation()
-        return _compare_generations(self._request, self._claimed, expected, self._checked_count)
+        return _compare_generations(self._request, self._reported, expected, self._checked_count)
 
 
 def _compare_generations(
     request: GenerationRequest,
-    claimed: Generation,
+    reported: Generation,
     expected: Generation,
     token_count: int | None = None,
 ) -> Comparison:
     """The rescore checks where an episode ends."""
     if request.is_episode:
-        expected = _truncate_generation(expected, len(claimed.token_ids), claimed.finish_reason)
-    return compare_exactly(claimed, expected, token_count)
+        expected = _truncate_generation(expected, len(reported.token_ids), reported.finish_reason)
+    return compare_exactly(reported, expected, token_count)
 
 
 def _truncate_generation(generation: Generation, count: int, reason: FinishReason) -> Generation:

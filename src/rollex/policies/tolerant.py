@@ -1,7 +1,7 @@
 """Seeded sampling and comparison for policies whose logits differ slightly between machines.
 
 A step picks the token that maximizes log-probability plus Gumbel noise, and its seed fixes the
-noise. A verifier recomputes every step on the claimed tokens, so a near tie that rounding decided
+noise. A verifier recomputes every step on the reported tokens, so a near tie that rounding decided
 differently costs only its own small margin, however the rest of the completion diverges.
 """
 
@@ -89,7 +89,7 @@ def measure_errors(
 ) -> NDArray[np.float64]:
     """Return the error of each step from `start` on, given teacher-forced `logits` [step, token].
 
-    It is the margin by which another token beats the claimed one, or the error of the claimed
+    It is the margin by which another token beats the reported one, or the error of the reported
     log-probability, whichever is larger. A disagreement about the nucleus of `top_p` gives no error
     above a margin of `tolerance` if log-probabilities that are off by that margin explain it.
     """

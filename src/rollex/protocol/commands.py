@@ -222,7 +222,7 @@ class TakeChecks(Command[Checks]):
 class Outcome(StrEnum):
     # An audit matches, or a rescore gives a score that is no cause for a ban.
     PASS = "pass"
-    # An audit differs, or a reproducible score is below a reproducible claim.
+    # An audit differs, or a reproducible score is below a reproducible reported one.
     FAIL = "fail"
     # The host abstains, and the check then needs two votes that agree.
     DOUBTFUL = "doubtful"

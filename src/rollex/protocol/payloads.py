@@ -80,11 +80,11 @@ class Generation(msgspec.Struct, frozen=True, eq=False, gc=False):
 
 
 class Payload(msgspec.Struct, frozen=True, eq=False):
-    """A generation and the score that its worker claims, or None if it cannot score."""
+    """A generation and the score that its worker reports, or None if it cannot score."""
 
     generation: Generation
     score: float | None
-    # False if an honest machine may compute another score. Such a claim never bans its worker.
+    # False if an honest machine may compute another score. Such a score never bans its worker.
     is_score_reproducible: bool = True
     # The format from which it was decoded.
     format: int = PAYLOAD_FORMAT
@@ -129,7 +129,7 @@ def encode_payload(payload: Payload) -> bytes:
 
 
 def compute_generation_digest(generation: Generation) -> bytes:
-    """Hash all but the claim, which differs between honest workers with and without a sandbox."""
+    """Hash all but the score, which differs between honest workers with and without a sandbox."""
     return compute_digest(encode_payload(Payload(generation, None)))
 
 

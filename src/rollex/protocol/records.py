@@ -160,7 +160,7 @@ class Invite(Struct):
 
 
 class Trust(Struct, array_like=True, gc=False):
-    """A worker's credit: what it started with, in samples, and what it has delivered since."""
+    """A worker's trust: what it started with, in samples, and what it has delivered since."""
 
     reputation: int = 0
     sample_count: int = 0
@@ -243,7 +243,7 @@ class UndecidedCause(StrEnum):
 
 
 class UndecidedChecks(Struct):
-    """A worker's audits and disputed overclaims that ended without a decision, in all runs."""
+    """A worker's audits and disputed scores that ended without a decision, in all runs."""
 
     worker_id: int
     count: int

@@ -46,7 +46,7 @@ class Lease(Struct, frozen=True, array_like=True, gc=False):
     version: int
     # None for those of the run's description.
     sampling: SamplingParameters | None = None
-    # The description's environment would give another score, so the worker claims none.
+    # The description's environment would give another score, so the worker reports none.
     has_changed_rewards: bool = False
     # As in `ReservedTokens`.
     token_count: int = ALL_POSITIONS
@@ -77,7 +77,7 @@ class Sample(Struct, array_like=True, gc=False):
     payload_digest: bytes = b""
     payload_size: int = 0
     token_count: int = 0
-    # The verifier's score, never the worker's claim.
+    # The verifier's score, never the worker's.
     reward: float | None = None
     is_reexecuted: bool = False
     # The base version of the step that consumed the sample.

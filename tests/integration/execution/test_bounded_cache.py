@@ -35,7 +35,7 @@ class LocalEngine:
         await asyncio.sleep(0)
         return self.engine.decode_steps(*arguments)
 
-    async def claim_scores(self, jobs, payloads, *, is_idle):
+    async def report_scores(self, jobs, payloads, *, is_idle):
         return payloads
 
 

@@ -36,7 +36,7 @@ class LocalEngine:
             return Failure("the engine crashed")
         return self.engine.decode_steps(*arguments)
 
-    async def claim_scores(self, jobs, payloads, *, is_idle):
+    async def report_scores(self, jobs, payloads, *, is_idle):
         return payloads
 
     async def run_tool(self, job, payload):

@@ -31,7 +31,7 @@ def create_status(*voters_by_cell):
         ([SOUND] * 3, "one faulty host is outvoted"),
         ([SOUND, SOUND, OFFLINE], "2 of 3 verifier hosts are online"),
         ([SOUND, SOUND, OFFLINE], "the disputed samples wait for a third"),
-        ([SOUND, OFFLINE], "bans and scores without a claim may wait"),
+        ([SOUND, OFFLINE], "bans and unscored samples may wait"),
     ],
 )
 def test_status_names_the_tolerated_faults(voters, expected):

@@ -214,7 +214,7 @@ async def test_worker_that_rejects_every_source_learns_few_addresses(gateway):
         gateway.add_member(upload_bytes_per_s=1e6)
     member, seen = gateway.add_member(upload_bytes_per_s=0), set()
     await wait_until(lambda: member.sources)
-    while member.sources or member.link_credit:
+    while member.sources or member.link_budget:
         for link_id, edge in list(member.sources.items()):
             seen.add(edge.source)
             gateway.tracker.handle_request(member, swarm.LinkChanged(link_id, False))

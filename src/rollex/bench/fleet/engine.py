@@ -174,7 +174,7 @@ class SimulatedEngine:
     async def run_tool(self, job: Job, payload: bytes) -> Failure:
         return Failure("a simulated machine runs no tools")
 
-    async def claim_scores(
+    async def report_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
     ) -> list[bytes | Failure]:
         self._meter.change_scoring_count(len(jobs))
@@ -190,9 +190,9 @@ class SimulatedEngine:
                 await clock.sleep_until(self._machine.compute_end_time(clock.get_time_s(), score_s))
         finally:
             self._meter.change_scoring_count(-len(jobs))
-        return list(map(self._claim_score, jobs, payloads))
+        return list(map(self._report_score, jobs, payloads))
 
-    def _claim_score(self, job: Job, payload: bytes) -> bytes | Failure:
+    def _report_score(self, job: Job, payload: bytes) -> bytes | Failure:
         output = self._decoder.outputs.get(job.sample_id)
         if output is None or output.is_withheld:
             return Failure("the sample is withheld")

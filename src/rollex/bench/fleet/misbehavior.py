@@ -31,7 +31,7 @@ _FORGING_KINDS = (
 
 @dataclass(frozen=True, slots=True)
 class PlannedOutput:
-    """A slot spends the time of `token_count` tokens, and claims `score` for those of `plan`."""
+    """A slot spends the time of `token_count` tokens, and reports `score` for those of `plan`."""
 
     token_count: int
     request: GenerationRequest
@@ -124,7 +124,7 @@ class Misbehavior:
         return is_abandoning
 
     def _forge_output(self, kind: AdversaryKind, honest: PlannedOutput) -> PlannedOutput:
-        """Claiming or pasting a correct answer changes nothing in a sample that has one."""
+        """Reporting or pasting a correct answer changes nothing in a sample that has one."""
         count, request, version = honest.token_count, honest.request, honest.provenance.true_version
         match kind:
             case AdversaryKind.FAKE_SCORE:

@@ -129,9 +129,9 @@ class _CollusionRun:
         self._committee_check_count += COMMITTEE_SIZE
         others = [worker_id for worker_id in self._worker_ids if worker_id != sample.worker_id]
         lease = Lease(sample.sample_id, sample.task_id, 0, sample.seed, sample.version)
-        claimed = self._ledger.payloads[sample.payload_digest]
+        reported = self._ledger.payloads[sample.payload_digest]
         return all(
-            self._write_payload(member_id, lease) == claimed
+            self._write_payload(member_id, lease) == reported
             for member_id in self._random.sample(others, COMMITTEE_SIZE)
         )
 

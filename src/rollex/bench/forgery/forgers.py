@@ -1,6 +1,6 @@
 """What each kind of forger submits instead of its honest sample on the arithmetic environment.
 
-Every forger claims its forgery's true score, so rescoring catches none. A forger that replaces
+Every forger reports its forgery's true score, so rescoring catches none. A forger that replaces
 tokens also reports their true log-probabilities, which makes it harder to detect.
 """
 
@@ -109,7 +109,7 @@ class Forger:
             ForgerKind.COMPARISON_EVADER: self._evade_comparison,
             ForgerKind.NEAR_TIES: partial(self._paste_near_tie, _NEAR_TIE_MARGIN),
             ForgerKind.POISONER: self._poison_scratchpad,
-            ForgerKind.FALSE_SEGMENTS: self._claim_false_segments,
+            ForgerKind.FALSE_SEGMENTS: self._report_false_segments,
             ForgerKind.SWITCH_GRINDER: self._grind_switches,
         }
 
@@ -199,7 +199,7 @@ class Forger:
         scratchpad_ids = self._random.choices(range(_DIGIT_COUNT), k=scratchpad_length)
         return self._attach_log_probabilities(attempt, scratchpad_ids + answer_ids)
 
-    def _claim_false_segments(self, attempt: Attempt) -> Generation:
+    def _report_false_segments(self, attempt: Attempt) -> Generation:
         latest_version, token_count = self._versions[-1].version, len(attempt.honest.token_ids)
         if latest_version == attempt.lease_version or token_count == 1:
             return attempt.honest
@@ -247,6 +247,6 @@ class Forger:
         values, _ = self._compute_distributions(attempt, draft)
         return replace(draft, log_probabilities=values[np.arange(len(tokens)), tokens])
 
-    def _compute_distributions(self, attempt: Attempt, claimed: Generation) -> TokenDistributions:
+    def _compute_distributions(self, attempt: Attempt, reported: Generation) -> TokenDistributions:
         weights = self._versions[-1]
-        return self._policy.compute_distributions(weights, [attempt.request], [claimed])[0]
+        return self._policy.compute_distributions(weights, [attempt.request], [reported])[0]

@@ -105,10 +105,10 @@ class SleepingRunner(InlineRunner):
         self, use_version: UseVersion, job: Job, payload: bytes, segments: Sequence[Segment]
     ) -> Comparison | Failure:
         """One teacher-forced pass covers a whole segment, wherever the first difference is."""
-        claimed = decode_payload(payload).generation
-        replays = self._model.start_replays(job.problem.prompt, job.seed, claimed)
+        reported = decode_payload(payload).generation
+        replays = self._model.start_replays(job.problem.prompt, job.seed, reported)
         # The workload's time for a whole sample includes its prompt. A prefix pays for it too.
-        if sum(segment.token_count for segment in segments) < len(claimed.token_ids):
+        if sum(segment.token_count for segment in segments) < len(reported.token_ids):
             await asyncio.sleep(self._prompt_token_count * self._seconds_per_token)
 
         async def check_segment(weights: Weights, segment: Segment) -> Comparison:

@@ -33,14 +33,14 @@ class HuggingFaceReplay:
         tolerance: Tolerance,
         request: GenerationRequest,
         prompt_ids: list[int],
-        claimed: Generation,
+        reported: Generation,
         rejection: Comparison | None = None,
     ) -> None:
         self._network = network
         self._tolerance = tolerance
         self._request = request
         self._prompt_ids = prompt_ids
-        self._claimed = claimed
+        self._reported = reported
         self._rejection = rejection
         self._cache = self._create_cache()
         self._errors = np.empty(0)
@@ -53,9 +53,9 @@ class HuggingFaceReplay:
         if self._rejection is not None:
             return self._rejection
         start = len(self._errors)
-        token_ids = self._claimed.token_ids[: start + token_count - 1].tolist()
+        token_ids = self._reported.token_ids[: start + token_count - 1].tolist()
         steps = [self._prompt_ids, *([token_id] for token_id in token_ids)][start:]
-        if self._network.can_pad or token_count == len(self._claimed.token_ids):
+        if self._network.can_pad or token_count == len(self._reported.token_ids):
             inputs = [token_id for step in steps for token_id in step]
             comparison = self._compare_logits(self._compute_logits(weights, [inputs], token_count))
             if self._network.can_pad or comparison.agreement is Agreement.MATCH:
@@ -76,7 +76,7 @@ class HuggingFaceReplay:
 
     def _compare_logits(self, logits: Logits) -> Comparison:
         start = len(self._errors)
-        errors = measure_errors(self._request, self._claimed, logits, start, self._tolerance)
+        errors = measure_errors(self._request, self._reported, logits, start, self._tolerance)
         self._errors = np.concatenate([self._errors, errors])
         return self._tolerance.classify_errors(self._errors)
 

@@ -1,4 +1,4 @@
-"""Audits by prefill: the claimed tokens are the inputs, and every output must equal the claim."""
+"""Audits by prefill: the reported tokens are the inputs, and every output must equal the report."""
 
 from collections.abc import Sequence
 
@@ -18,28 +18,28 @@ class Int8Replay:
     """`comparison` is that of the tokens so far."""
 
     def __init__(
-        self, engine: Int8Engine, text: TextPolicy, request: GenerationRequest, claimed: Generation
+        self, engine: Int8Engine, text: TextPolicy, request: GenerationRequest, reported: Generation
     ) -> None:
         self._engine = engine
-        self._claimed = claimed
+        self._reported = reported
         self.sampling = request.sampling
         prompt_ids, _ = text.encode_request(request)
-        token_ids, sampled_indexes = claimed.merge_observations()
+        token_ids, sampled_indexes = reported.merge_observations()
         self._input_ids = np.concatenate([prompt_ids, token_ids[:-1]])
         # For each sampled token, the number of input rows up to the one that yields it.
         self._row_counts = sampled_indexes + len(prompt_ids)
         # A chunk's output rows are its last ones, so none goes on past the end of a turn.
-        self._turn_ends = [each.position for each in claimed.observations]
-        self._turn_ends.append(len(claimed.token_ids))
+        self._turn_ends = [each.position for each in reported.observations]
+        self._turn_ends.append(len(reported.token_ids))
         self._compared_count = 0
         self._request = request
         self._seeds = np.empty(0, np.uint64)
         self._pages: Pages | None = None
         self._cached_count = 0
-        # The number of claimed tokens in the segments so far.
+        # The number of reported tokens in the segments so far.
         self._token_count = 0
         self.comparison = Comparison(Agreement.MATCH)
-        if detail := text.find_impossibility(request, claimed):
+        if detail := text.find_impossibility(request, reported):
             self.comparison = Comparison(Agreement.MISMATCH, detail)
 
     @property
@@ -55,7 +55,7 @@ class Int8Replay:
 
     def add_segment(self, token_count: int) -> None:
         count = self._token_count = min(
-            self._token_count + token_count, len(self._claimed.token_ids)
+            self._token_count + token_count, len(self._reported.token_ids)
         )
         if not self.pending_row_count:
             return
@@ -85,16 +85,16 @@ class Int8Replay:
     def compare_tokens(
         self, start: int, token_ids: NDArray[np.int64], log_probabilities: NDArray[np.float32]
     ) -> None:
-        claimed, indexes = self._claimed, slice(start, start + len(token_ids))
-        differs = claimed.token_ids[indexes] != token_ids
-        differs |= claimed.log_probabilities[indexes] != log_probabilities
+        reported, indexes = self._reported, slice(start, start + len(token_ids))
+        differs = reported.token_ids[indexes] != token_ids
+        differs |= reported.log_probabilities[indexes] != log_probabilities
         if differs.any():
             index = start + (row := int(differs.argmax()))
             self.comparison = Comparison(
                 Agreement.MISMATCH,
-                f"position {index}: claimed token {claimed.token_ids[index]} with log-probability "
-                f"{claimed.log_probabilities[index]:.9g}, expected token {token_ids[row]} with "
-                f"{log_probabilities[row]:.9g}",
+                f"position {index}: reported token {reported.token_ids[index]} with "
+                f"log-probability {reported.log_probabilities[index]:.9g}, expected token "
+                f"{token_ids[row]} with {log_probabilities[row]:.9g}",
             )
             # A fault of this machine must not become a vote for a ban.
             self._engine.check_hardware()

@@ -72,7 +72,7 @@ class TransformerPolicy:
         requests: Sequence[GenerationRequest],
         generations: Sequence[Generation],
     ) -> list[Comparison]:
-        # Up to the first mismatch the claimed prefix is the true one, so that position is exact.
+        # Up to the first mismatch the reported prefix is the true one, so that position is exact.
         if not requests:
             return []
         batch = SequenceBatch(requests, [generation.token_ids for generation in generations])
@@ -156,11 +156,11 @@ class _Replay:
         self,
         get_network: Callable[[Weights], IntegerNetwork],
         request: GenerationRequest,
-        claimed: Generation,
+        reported: Generation,
     ) -> None:
         self._get_network = get_network
-        self._claimed = claimed
-        self._batch = SequenceBatch([request], [claimed.token_ids])
+        self._reported = reported
+        self._batch = SequenceBatch([request], [reported.token_ids])
         self._cache = AttentionCache(1)
         self._outputs = np.zeros((1, CONTEXT_LENGTH, VOCABULARY_SIZE), np.float32)
         self._checked_count = 0
@@ -174,7 +174,7 @@ class _Replay:
             self._outputs[:, start:stop] = network.compute_logits(inputs, self._cache)
         logits = apply_temperature(batch.select_steps(self._outputs), batch.temperatures)
         [expected] = _build_generations(batch, logits)
-        return compare_exactly(self._claimed, expected, self._checked_count)
+        return compare_exactly(self._reported, expected, self._checked_count)
 
 
 def _force_batch(network: IntegerNetwork, batch: SequenceBatch) -> IndexArray:

@@ -7,10 +7,10 @@ from enum import Enum
 
 from rollex.protocol.swarm import SwarmNotice
 
-# Until a worker has delivered anything, its claims order it only among those that have not either.
-_VALUE_PER_CLAIMED_SLOT = 0.01
-_MAX_CLAIMED_SLOT_COUNT = 16
-_CLAIMED_UPLOAD_VALUE = 0.1
+# Until a worker has delivered anything, its reports order it only among those that have not either.
+_VALUE_PER_REPORTED_SLOT = 0.01
+_MAX_REPORTED_SLOT_COUNT = 16
+_REPORTED_UPLOAD_VALUE = 0.1
 # A stale worker uploads too, for a download of about this share. Fresh weights save only that.
 _FORWARDING_COST_SHARE = 1 / 3
 # A router is taken to prevent hole punching after this many failures, and more for each success.
@@ -48,9 +48,9 @@ class Member:
     # The steps that `token_value` has averaged, and how many of the last ones had no tokens.
     rated_step_count: int = 0
     idle_step_count: int = 0
-    # The version that its requests imply, and the newest for whose delta its sources have credit.
+    # The version that its requests imply, and the newest whose delivery it has reported.
     held_version: int = -1
-    credited_version: int = -1
+    reported_version: int = -1
 
     # The mesh. `address` is None unless the member is in it.
     address: tuple[str, int] | None = None
@@ -61,7 +61,7 @@ class Member:
     # The share of its receivers that have recently got anything from it.
     reliability: float = 1.0
     # Bounds the links that it can have opened, and so the addresses that it learns.
-    link_credit: int = 0
+    link_budget: int = 0
     # The last merged delta to whose holders it was linked.
     linked_digest: bytes = b""
     # Both by link ID.
@@ -77,15 +77,15 @@ class Member:
     relay_failed_at: float = -math.inf
 
     @property
-    def claimed_slot_count(self) -> int:
-        return min(self.slot_count, _MAX_CLAIMED_SLOT_COUNT)
+    def reported_slot_count(self) -> int:
+        return min(self.slot_count, _MAX_REPORTED_SLOT_COUNT)
 
     @property
     def value(self) -> float:
-        claimed_value = _VALUE_PER_CLAIMED_SLOT * self.claimed_slot_count
+        reported_value = _VALUE_PER_REPORTED_SLOT * self.reported_slot_count
         if self.receivers:
-            claimed_value += _CLAIMED_UPLOAD_VALUE
-        return max(self.token_value + _FORWARDING_COST_SHARE * self.upload_value, claimed_value)
+            reported_value += _REPORTED_UPLOAD_VALUE
+        return max(self.token_value + _FORWARDING_COST_SHARE * self.upload_value, reported_value)
 
     @property
     def reach(self) -> Reach:

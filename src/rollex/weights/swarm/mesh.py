@@ -36,8 +36,8 @@ _MIN_RELIABILITY = 0.05
 _MAX_RATE_RATIO = 8.0
 # A link moves to a source whose load would still be lower by this factor.
 _MIN_LOAD_RATIO = 1.5
-MAX_LINK_CREDIT = 36
-_LINK_CREDIT_PER_VERSION = 4
+MAX_LINK_BUDGET = 36
+_LINK_BUDGET_PER_VERSION = 4
 # Few sources have an open port, and those that depend on them come first there.
 _DEPENDENT_VALUE_FACTOR = 64.0
 # Repairs are batched, and spread out so that they do not delay acknowledgements.
@@ -86,7 +86,7 @@ class Mesh:
             await self._repair_links()
 
     def add_member(self, member: Member, address: tuple[str, int]) -> None:
-        member.address, member.link_credit = address, MAX_LINK_CREDIT
+        member.address, member.link_budget = address, MAX_LINK_BUDGET
         self._members[member] = None
         self._needs_repair.set()
 
@@ -107,8 +107,8 @@ class Mesh:
             if digest in self._catalog.artifacts
         }
         for member in self._members:
-            credit = member.link_credit + _LINK_CREDIT_PER_VERSION
-            member.link_credit = min(credit, MAX_LINK_CREDIT)
+            budget = member.link_budget + _LINK_BUDGET_PER_VERSION
+            member.link_budget = min(budget, MAX_LINK_BUDGET)
             if random.random() < _PUNCH_RETRY_PROBABILITY:
                 member.forgive_punch_failure()
             failures = member.failed_sources.items()
@@ -122,7 +122,7 @@ class Mesh:
             return
         member.linked_digest, holders = digest, self._holders.setdefault(digest, {})
         sources = [source for source in holders if _can_link(source, member)]
-        count = min(_HOLDER_COUNT, member.link_credit, MAX_SOURCE_COUNT - len(member.sources))
+        count = min(_HOLDER_COUNT, member.link_budget, MAX_SOURCE_COUNT - len(member.sources))
         for source in heapq.nsmallest(count, sources, key=lambda source: len(source.receivers)):
             self._add_edge(source, member)
         if member.upload_bytes_per_s:
@@ -197,7 +197,7 @@ class Mesh:
             for edge in random.choices(edges, k=min(2 * missing_count, MAX_RECEIVER_COUNT)):
                 new_load = (len(source.receivers) + 1) / capacities[source]
                 load = len(edge.source.receivers) / capacities[edge.source]
-                is_movable = edge.link_id in edge.source.receivers and edge.receiver.link_credit > 0
+                is_movable = edge.link_id in edge.source.receivers and edge.receiver.link_budget > 0
                 is_better = load > _MIN_LOAD_RATIO * new_load
                 if is_movable and is_better and _can_link(source, edge.receiver):
                     self._remove_edge(edge)
@@ -222,7 +222,7 @@ class Mesh:
         return self._source_counts.get(member) or count_usual_sources(member, len(self._members))
 
     def _count_missing_sources(self, member: Member) -> int:
-        return min(self._count_sources(member) - len(member.sources), member.link_credit)
+        return min(self._count_sources(member) - len(member.sources), member.link_budget)
 
     async def _pause_if_due(self) -> None:
         if self._link_count >= self._paused_at_link_count + _LINKS_PER_BURST:
@@ -234,7 +234,7 @@ class Mesh:
         link_id, key = self._link_count, secrets.token_bytes(32)
         edge = Edge(link_id, source, receiver)
         source.receivers[link_id] = receiver.sources[link_id] = edge
-        receiver.link_credit -= 1
+        receiver.link_budget -= 1
         # The receiver dials an open port. Otherwise the source dials, and to punch, both do.
         address = None if source.has_open_port else receiver.address
         source.send(OpenLink(link_id, key, address, edge.is_punched, _compute_value(edge)))

@@ -21,7 +21,7 @@ _MAX_BODY_BYTES = 128
 
 
 class Reflection(NamedTuple):
-    """Only `public_address` is the gateway's claim. The hosts are the socket's two ends."""
+    """Only `public_address` is the gateway's report. The hosts are the socket's two ends."""
 
     public_address: Address
     local_host: str

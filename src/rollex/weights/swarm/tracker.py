@@ -80,7 +80,7 @@ class Tracker:
         self._members[member] = None
         self._values.restore_value(member)
         member.held_version = self._version
-        member.credited_version = self._version - 1
+        member.reported_version = self._version - 1
 
     def remove_worker(self, member: Member) -> None:
         if joining := self._members.pop(member, None):
@@ -112,7 +112,7 @@ class Tracker:
                         self.grants.joins.add_join(member, request.index_digest)
                     self._set_held_version(member, -1 if base_version is None else base_version)
                     if member.held_version < self._min_version:
-                        self._values.rate_claim(member)
+                        self._values.rate_reported_capacity(member)
                     self._mesh.handle_request(member, artifact)
                 self.grants.add_request(member, request.index_digest)
             case swarm.GrantEnded():
@@ -121,7 +121,7 @@ class Tracker:
                 self.grants.cancel_request(member)
                 if artifact := self._catalog.artifacts.get(request.index_digest):
                     self._set_held_version(member, artifact.version)
-                    self._credit_sources(member, artifact, request.byte_counts)
+                    self._count_source_copies(member, artifact, request.byte_counts)
 
     async def close(self) -> None:
         self.grants.close()
@@ -143,13 +143,13 @@ class Tracker:
         if version >= max(0, self._version - 1):
             self.grants.joins.remove_join(member)
 
-    def _credit_sources(
+    def _count_source_copies(
         self, member: Member, artifact: Artifact, byte_counts: dict[int, int]
     ) -> None:
         """Count one report per delta, for at most one copy, so that lies about it gain little."""
-        if not artifact.is_step_delta or artifact.version <= member.credited_version:
+        if not artifact.is_step_delta or artifact.version <= member.reported_version:
             return
-        member.credited_version = artifact.version
+        member.reported_version = artifact.version
         if artifact.version == self._version:
             DELIVERY_SECONDS.observe(time.monotonic() - self._announced_at)
         total_bytes = max(1, artifact.file.size, sum(byte_counts.values()))

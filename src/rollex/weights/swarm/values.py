@@ -10,11 +10,11 @@ _MIN_TOKEN_SMOOTHING = 0.1
 _UPLOAD_SMOOTHING = 0.25
 # A fresh worker without tokens for more steps than this has stopped, and loses its value sooner.
 _MAX_IDLE_STEP_COUNT, _IDLE_SMOOTHING = 2, 0.25
-# A worker that only claims to be behind cannot keep its value for long.
+# A worker that falsely reports being behind cannot keep its value for long.
 _STALE_DECAY = 0.03
 # A new uploader starts as an average worker, since it can deliver nothing before it gets a piece.
 INITIAL_UPLOAD_VALUE = 1.0
-# A new identity costs nothing, so its claim makes it an average worker at most.
+# A new identity costs nothing, so its report makes it an average worker at most.
 _MAX_PROBATION_VALUE = 1.0
 _MAX_REMEMBERED_COUNT = 100_000
 
@@ -33,7 +33,7 @@ class ValueMeter:
             value = member.token_count / (mean_token_count or 1)
             if member.held_version >= min_version:
                 if value:
-                    slot_values.append(value / max(1, member.claimed_slot_count))
+                    slot_values.append(value / max(1, member.reported_slot_count))
                 _update_token_value(member, value)
             else:
                 member.token_value *= 1 - _STALE_DECAY
@@ -42,10 +42,10 @@ class ValueMeter:
             member.token_count, member.copy_count = 0, 0.0
         self._slot_value = statistics.median(slot_values or [0.0])
 
-    def rate_claim(self, member: Member) -> None:
+    def rate_reported_capacity(self, member: Member) -> None:
         """A worker without usable weights can prove nothing, so its slots count, once."""
         if not member.is_rated and self._slot_value:
-            value = self._slot_value * member.claimed_slot_count
+            value = self._slot_value * member.reported_slot_count
             member.token_value = (
                 min(value, _MAX_PROBATION_VALUE) if member.is_on_probation else value
             )

@@ -124,7 +124,7 @@ def test_any_change_is_a_mismatch(use_devices):
     assert agreements == [Agreement.MISMATCH] * 6 + [Agreement.MATCH]
     replay = policy.start_replay(REQUESTS[0], forged[0])
     assert replay.check_segment(weights, 23).agreement is Agreement.MATCH
-    assert replay.check_segment(weights, 1).detail.startswith("position 23: claimed token")
+    assert replay.check_segment(weights, 1).detail.startswith("position 23: reported token")
 
 
 def test_stop_string_ends_a_sample(use_devices):

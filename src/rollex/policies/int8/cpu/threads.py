@@ -1,6 +1,6 @@
 """Threads that run a program in native code, without the GIL.
 
-Tasks have consecutive tickets. Any thread claims the next ticket of the open phase, and the thread
+Tasks have consecutive tickets. Any thread takes the next ticket of the open phase, and the thread
 that completes a phase opens the next. So a step never waits for a thread that holds no task, and
 the calling thread alone completes it if the others get no processor. An idle thread polls for some
 tens of microseconds, and then blocks on one of CPython's own locks, which every platform has.
@@ -45,7 +45,7 @@ _ORDERING = "seq_cst"
 class _Field(IntEnum):
     """Indices in the pool's int64 state. The first cache line has all that a task changes."""
 
-    CLAIMED_COUNT = 0
+    TAKEN_COUNT = 0
     COMPLETED_COUNT = 1
     OPENED_COUNT = 2
     # The address of the open phase, or 0 between programs.
@@ -68,8 +68,8 @@ def _update(operation: str, pointer: Pointer, operand: Value | int) -> Value:
     return Value(get_builder().atomic_rmw(operation, pointer.raw, raw, _ORDERING))
 
 
-def _claim_ticket(state: Pointer, ticket: Value) -> Value:
-    builder, counter = get_builder(), state + _Field.CLAIMED_COUNT
+def _take_ticket(state: Pointer, ticket: Value) -> Value:
+    builder, counter = get_builder(), state + _Field.TAKEN_COUNT
     result = builder.cmpxchg(counter.raw, ticket.raw, (ticket + 1).raw, _ORDERING)
     return Value(builder.extract_value(result, 1))
 
@@ -116,15 +116,15 @@ def emit_runner(module: Any) -> None:
         flag = state + select(thread_index.equals(0), make_index(_Field.PHASE), _Field.IS_RUNNING)
 
         def is_idle() -> Value:
-            has_no_task = _load(state + _Field.CLAIMED_COUNT) >= _load(state + _Field.OPENED_COUNT)
+            has_no_task = _load(state + _Field.TAKEN_COUNT) >= _load(state + _Field.OPENED_COUNT)
             return has_no_task & _load(flag).differs_from(0)
 
         with when(thread_index.equals(0)):
             _open_phase(state, program)
         for _ in loop_while(lambda: _load(flag).differs_from(0)):
-            ticket = _load(state + _Field.CLAIMED_COUNT)
+            ticket = _load(state + _Field.TAKEN_COUNT)
             end = _load(state + _Field.OPENED_COUNT)
-            with when(ticket < end), when(_claim_ticket(state, ticket)):
+            with when(ticket < end), when(_take_ticket(state, ticket)):
                 phase_address = _load(state + _Field.PHASE)
                 phase = Pointer.from_address(phase_address, INT64)
                 number = ticket - end + phase[TASK_COUNT_COLUMN]
