@@ -1,5 +1,6 @@
 import gc
 import os
+import signal
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -15,6 +16,8 @@ settings.load_profile("untimed")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # At a volunteer's priority, a worker would get almost no CPU time beside the other tests.
 os.environ["ROLLEX_DEDICATED"] = "1"
+# Under `nohup`, the processes that tests send SIGHUP would inherit that it is ignored.
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 SLOWEST_TEST_PREFIXES = ("tests/simulation/", "tests/unit/forgery/")
 

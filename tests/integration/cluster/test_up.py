@@ -158,6 +158,7 @@ async def test_a_directory_in_use_is_refused_and_a_killed_node_returns(tmp_path)
         assert "started no learner" in result.stderr
     status = await run_rollex_json("status", "--data-dir", directory, exit_code=1)
     assert "quorum" in status.pop("stall_cause")
+    assert status.pop("redundancy_problem").count("does not answer") == 3
     assert status == {
         "has_quorum": False,
         "no_signal_cause": None,
