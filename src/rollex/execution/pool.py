@@ -218,7 +218,7 @@ class ProcessRunner:
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Comparison | Failure]:
-        async with self._pool.reserve_child() as child:
+        async with self._pool.reserve_child() as child, _kill_if_cancelled(child):
             return await _run_batch(
                 child,
                 lambda part: calls.VerifyPayloads(
@@ -234,14 +234,15 @@ class ProcessRunner:
     ) -> Comparison | Failure:
         async def check_segment(weights: Weights, segment: Segment) -> Comparison | Failure:
             sample = (job, payload) if segment is segments[0] else None
-            return await run_call(
-                child,
-                lambda: calls.CheckSegment(
-                    child.refer_to_weights(weights), segment.token_count, sample
-                ),
-                _comparison_decoder,
-                self._options.policy_timeout_s,
-            )
+            async with _kill_if_cancelled(child):
+                return await run_call(
+                    child,
+                    lambda: calls.CheckSegment(
+                        child.refer_to_weights(weights), segment.token_count, sample
+                    ),
+                    _comparison_decoder,
+                    self._options.policy_timeout_s,
+                )
 
         async with self._pool.reserve_child() as child:
             return await replay_segments(use_version, segments, check_segment)
@@ -286,6 +287,16 @@ class ProcessRunner:
         with contextlib.suppress(FingerprintChangedError):
             await self._rescore_jobs(self._probe, jobs, payloads, self._options.score_timeout_s)
         await self._probe.kill()
+
+
+@contextlib.asynccontextmanager
+async def _kill_if_cancelled(child: ChildProcess) -> AsyncIterator[None]:
+    """The caller may then overwrite the weights, which the child would cache by their old hash."""
+    try:
+        yield
+    except asyncio.CancelledError:
+        await child.kill()
+        raise
 
 
 async def _collect_replies(
