@@ -14,18 +14,24 @@ INVALID_URL_DETAIL = (
 )
 # These apply to a URL whose scheme has no proxy. "socks" is that of macOS's or Windows's settings.
 _FALLBACK_KEYS = ("all", "socks")
+_KEYS = ("http", "https", *_FALLBACK_KEYS)
+PROXY_VARIABLES = frozenset(f"{key}_proxy" for key in _KEYS)
 
 
 def has_proxy() -> bool:
     """Return whether any proxy is configured, even one that applies to no gateway."""
-    return not {"http", "https", *_FALLBACK_KEYS}.isdisjoint(getproxies())
+    return not getproxies().keys().isdisjoint(_KEYS)
 
 
-def find_proxy(url: str) -> URL | None:
-    """Return the HTTP proxy for `url`, if any. Raise `UnavailableError` for another kind."""
+def find_proxy(url: str, *, is_relay: bool = False) -> URL | None:
+    """Return the HTTP proxy for `url`, if any. Raise `UnavailableError` for another kind.
+
+    A gateway chooses a relay's scheme, so the proxy of either scheme applies to a relay.
+    """
     try:
         parsed, proxies = URL(url), getproxies()
-        key = next((key for key in (parsed.scheme, *_FALLBACK_KEYS) if key in proxies), None)
+        keys = parsed.scheme, *(("https", "http") if is_relay else ()), *_FALLBACK_KEYS
+        key = next((key for key in keys if key in proxies), None)
         if key is None or proxy_bypass(parsed.host_port_subcomponent or ""):
             return None
         proxy = URL(proxies[key] if "://" in proxies[key] else f"http://{proxies[key]}")

@@ -20,6 +20,7 @@ from rollex.weights.swarm.transport import HttpTransport
 from rollex.worker.doctor import diagnose_worker
 from rollex.worker.link import WebSocketLink, create_ssl_context
 from tests.support.volunteers import open_memory_cluster
+from tests.support.waiting import wait_until
 from tests.support.weights import LOOPBACK
 
 
@@ -128,6 +129,20 @@ async def test_socks_proxy_is_never_bypassed(cluster, variable, tmp_path, monkey
     await transport.close()
     monkeypatch.setenv("NO_PROXY", LOOPBACK)
     assert await list_failures(tmp_path, cluster.invite) == []
+
+
+async def test_plain_http_relay_is_reached_through_the_https_proxy(cluster, proxy):
+    proxy.status, direct_writers = 502, []
+    relay = await asyncio.start_server(lambda _, writer: direct_writers.append(writer), LOOPBACK)
+    url, transport = f"http://{LOOPBACK}:{relay.sockets[0].getsockname()[1]}/a", HttpTransport()
+    download = asyncio.ensure_future(anext(transport.stream_body(url, "", next(iter(Priority)))))
+    await wait_until(lambda: direct_writers or proxy.requests)
+    relay.close()
+    assert not direct_writers
+    with pytest.raises(UnavailableError, match="502"):
+        await download
+    assert proxy.requests[0].startswith(f"GET {url} ")
+    await transport.close()
 
 
 async def test_doctor_says_why_a_proxy_does_not_apply(cluster, tmp_path, monkeypatch):

@@ -75,7 +75,7 @@ class HttpTransport:
             async with session.get(
                 url,
                 headers=headers,
-                proxy=find_proxy(url) if self.has_proxy else None,
+                proxy=find_proxy(url, is_relay=not is_gateway) if self.has_proxy else None,
                 ssl=self._ssl if is_gateway else True,
                 allow_redirects=False,
             ) as response:
