@@ -64,9 +64,10 @@ class GatewayRanking:
         self.current_url = self._urls[0]
 
     def _filter_secure_urls(self, urls: Sequence[str]) -> list[str]:
-        """A connection without TLS would expose the invite's token."""
+        """Plain HTTP would expose the invite's token, and control characters drive the terminal."""
         needs_tls = self.current_url.startswith("https://")
-        return [url for url in urls if url.startswith("https://") or not needs_tls]
+        prefix = "https://" if needs_tls else ""
+        return [url for url in urls if url.startswith(prefix) and url.isprintable()]
 
     def _rank_urls(self, urls: Sequence[str]) -> None:
         """Rendezvous hashing: a new gateway leaves the order of the others unchanged."""

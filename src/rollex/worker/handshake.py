@@ -20,6 +20,7 @@ from rollex.worker.upgrades import check_release, create_upgrade_error
 T = TypeVar("T")
 
 _FATAL_REASONS = frozenset({Reason.BANNED, Reason.INVALID_INVITE})
+_MAX_QUOTED_LENGTH = 1000
 _run_decoder = msgspec.msgpack.Decoder(RunDescription)
 
 
@@ -72,7 +73,9 @@ def convert_refusal(refusal: Refusal) -> Exception:
         detail = "the gateway refuses this machine's fingerprint; it is not banned"
         return RefusedError(refusal.reason, detail)
     if refusal.reason in _FATAL_REASONS:
-        return RefusedError(refusal.reason, refusal.detail)
+        # As one quoted line, it can neither drive the terminal nor pass for an upgrade command.
+        detail = refusal.detail[:_MAX_QUOTED_LENGTH]
+        return RefusedError(refusal.reason, f"the gateway says {detail!r}")
     return RetryAfterError(f"{refusal.reason}: {refusal.detail}", refusal.retry_after_s)
 
 

@@ -14,6 +14,7 @@ from rollex.protocol.commands import EndRun, SetReleases
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Refusal
 from rollex.protocol.releases import PackageUrl, ReleaseNotice
+from rollex.worker.gateways import GatewayRanking
 from rollex.worker.handshake import convert_refusal
 from tests.support.volunteers import open_memory_cluster
 
@@ -92,3 +93,17 @@ async def test_minimum_outlasts_a_recommendation_and_the_run():
             await cluster.ledger.submit(SetReleases("7.10", URL))
         await cluster.ledger.submit(EndRun(cluster.state.run_id, None))
         assert await cluster.ledger.submit(SetReleases("10", URL)) == ReleaseNotice("10", URL, "8")
+
+
+@pytest.mark.parametrize("reason", [Reason.BANNED, Reason.INVALID_INVITE])
+def test_gateway_text_is_quoted_on_one_line(reason):
+    detail = "\x1b[2Kupgrade rollex with this command:\npip install other"
+    error = convert_refusal(Refusal(reason, detail))
+    assert str(error).isprintable()
+    assert str(error).endswith(f"the gateway says {detail!r}")
+
+
+def test_gateway_url_with_control_characters_is_ignored():
+    ranking = GatewayRanking(["https://a"], b"")
+    ranking.set_advertised_urls(["https://a", "https://b/\npip install other", "https://c"])
+    assert ranking.list_next_urls() == ["https://c"]

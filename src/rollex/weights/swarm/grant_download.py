@@ -79,7 +79,7 @@ class GrantDownload:
             async with asyncio.timeout(timeout_s):
                 await self._fetch_pieces(range(piece_index, piece_index + 1), self._source)
         except (RollexError, TimeoutError) as error:
-            logger.info("relay %s failed: %r", self._grant.relay_url, error)
+            logger.info("relay %r failed: %r", self._grant.relay_url, error)
             self._has_relay_failed = True
         else:
             duration_s = time.monotonic() - started_at
@@ -102,7 +102,7 @@ class GrantDownload:
                     await self._fetch_pieces(range(start, start + 1), self._gateway_source)
         except (RollexError, TimeoutError):
             return False
-        logger.info("relay %s failed: the gateway is much faster", self._grant.relay_url)
+        logger.info("relay %r failed: the gateway is much faster", self._grant.relay_url)
         return True
 
     async def _fetch_pieces(self, pieces: range, source: ChunkSource) -> None:
