@@ -8,7 +8,7 @@ import typer
 from platformdirs import user_data_path
 
 from rollex.cli.options import JsonOption, limit_text
-from rollex.cli.output import print_json, print_table
+from rollex.cli.output import print_fields, print_json, print_table
 from rollex.protocol.devices import DeviceKind
 from rollex.protocol.limits import MAX_NAME_LENGTH
 
@@ -184,7 +184,14 @@ def set_autostart(
         return
     location = autostart.enable_autostart(data_directory, is_default_directory=is_default)
     print("The worker runs in the background, now and after each login. --off undoes this.")
-    print_table([], [("service", location), ("log", data_directory / supervisor.LOG_FILE_NAME)])
+    proxy_names = autostart.list_proxy_names(autostart.read_variables(data_directory))
+    print_fields(
+        {
+            "service": location,
+            "log": data_directory / supervisor.LOG_FILE_NAME,
+            "proxy variables": ", ".join(proxy_names) or "none",
+        }
+    )
 
 
 def pause_worker(data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:

@@ -9,10 +9,12 @@ import sys
 from pathlib import Path
 from typing import Protocol
 
+import msgspec
 from blake3 import blake3
 from platformdirs import user_config_path
 
 from rollex.protocol.errors import ConfigError, RollexError
+from rollex.transport.proxies import PROXY_VARIABLES
 from rollex.worker import supervisor
 from rollex.worker.control import stop_worker
 from rollex.worker.files import replace_file
@@ -165,8 +167,12 @@ def enable_autostart(directory: Path, *, is_default_directory: bool) -> str:
     variables = {
         name: value
         for name, value in os.environ.items()
-        if name.lower().endswith("_proxy") or name.startswith(_VARIABLE_PREFIXES)
+        if _is_proxy(name) or name.startswith(_VARIABLE_PREFIXES)
     }
+    # A repeat in another terminal, as after an upgrade, must not bypass the proxy.
+    if not list_proxy_names(variables) and list_proxy_names(stored := read_variables(directory)):
+        variables = {name: value for name, value in variables.items() if not _is_proxy(name)}
+        variables |= {name: value for name, value in stored.items() if _is_proxy(name)}
     service = _create_service(directory, is_default_directory)
     command = supervisor.build_module_command(
         supervisor.__name__, str(directory), has_console=False
@@ -186,6 +192,26 @@ def disable_autostart(directory: Path, *, is_default_directory: bool) -> bool:
     stop_worker(directory)
     (directory / supervisor.ENVIRONMENT_FILE_NAME).unlink(missing_ok=True)
     return True
+
+
+def read_variables(directory: Path) -> dict[str, str]:
+    """Return those that the supervisor passes to the worker; none if autostart is off."""
+    path = directory / supervisor.ENVIRONMENT_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=dict[str, str])
+    except FileNotFoundError:
+        return {}
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path} ({error}); delete it") from error
+
+
+def list_proxy_names(variables: dict[str, str]) -> list[str]:
+    """Return the variables that name a proxy."""
+    return [name for name in variables if name.lower() in PROXY_VARIABLES and variables[name]]
+
+
+def _is_proxy(variable_name: str) -> bool:
+    return variable_name.lower().endswith("_proxy")
 
 
 def _create_service(directory: Path, is_default_directory: bool) -> LoginService:

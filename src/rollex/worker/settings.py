@@ -16,8 +16,8 @@ from rollex.subprocesses import count_usable_cores
 from rollex.weights.swarm.pacing import BYTES_PER_MBIT
 from rollex.worker.files import replace_file
 from rollex.worker.hours import parse_hours
+from rollex.worker.supervisor import SETTINGS_FILE_NAME
 
-SETTINGS_FILE_NAME = "settings.json"
 # A change of any other setting replaces the engine and the session.
 IN_PLACE_SETTINGS = frozenset(
     {"hours", "max_owner_load", "max_download_mbit_s", "max_download_gb_per_month"}

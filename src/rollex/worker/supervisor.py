@@ -24,6 +24,7 @@ LOCK_FILE_NAME = "supervisor.lock"
 # While it exists, the worker and its supervisor exit.
 STOP_FILE_NAME = "rollex-stop"
 LOG_FILE_NAME = "rollex-worker.log"
+SETTINGS_FILE_NAME = "settings.json"
 # The variables of the shell in which autostart was turned on, such as its proxies.
 ENVIRONMENT_FILE_NAME = "rollex-autostart.json"
 RESTART_DELAY_S = 30.0
@@ -53,7 +54,10 @@ class Supervisor:
 
     def run(self) -> None:
         """Restart the worker until it exits with 0, or until a signal or the stop file."""
-        while not self._is_stopping() and (exit_code := self._run_worker()) != 0:
+        while not self._is_stopping():
+            settings = self._read_settings()
+            if (exit_code := self._run_worker()) == 0:
+                return
             delay_s = REFUSAL_RESTART_DELAY_S if exit_code in (2, 3) else RESTART_DELAY_S
             # A whole fleet is refused at once when the minimum release rises.
             delay_s *= random.uniform(0.5, 1)
@@ -61,6 +65,14 @@ class Supervisor:
             restart_at = time.monotonic() + delay_s
             while time.monotonic() < restart_at and not self._is_stopping():
                 time.sleep(_POLL_INTERVAL_S)
+                # A limit may have been the cause, and `rollex worker set` may have changed it.
+                if self._read_settings() != settings:
+                    break
+
+    def _read_settings(self) -> bytes | None:
+        with contextlib.suppress(OSError):
+            return (self._directory / SETTINGS_FILE_NAME).read_bytes()
+        return None
 
     def _is_stopping(self) -> bool:
         return self._has_signal or (self._directory / STOP_FILE_NAME).exists()

@@ -47,7 +47,6 @@ from rollex.worker.options import WorkerOptions
 from rollex.worker.quota import MonthlyQuota
 from rollex.worker.settings import (
     IN_PLACE_SETTINGS,
-    SETTINGS_FILE_NAME,
     Settings,
     format_flags,
     read_stored_settings,
@@ -57,7 +56,7 @@ from rollex.worker.settings import (
 from rollex.worker.signals import handle_signals
 from rollex.worker.slots import count_slots
 from rollex.worker.status import StatusTracker, describe_engine
-from rollex.worker.supervisor import STOP_FILE_NAME
+from rollex.worker.supervisor import SETTINGS_FILE_NAME, STOP_FILE_NAME
 from rollex.worker.trust import OperatorTrust
 from rollex.worker.weights import FollowerOptions, WeightFollower
 

@@ -151,3 +151,15 @@ async def test_supervisor_outlasts_a_refusal(machine):
     await wait_until(lambda: "exited with 3; the next start" in read_service_log(machine))
     assert await machine.run_command("worker", "stop") == 0
     assert await process.wait() == 0
+
+
+async def test_corrected_setting_ends_the_supervisors_wait(machine):
+    await stop_worker(await machine.start_worker())
+    assert await machine.run_command("worker", "set", "--name=a") == 0
+    path = machine.directory / supervisor.SETTINGS_FILE_NAME
+    path.write_text(path.read_text().replace('"a"', "1"))
+    await start_supervisor(machine, {})
+    await wait_until(lambda: "exited with 2; the next start" in read_service_log(machine))
+    assert await machine.run_command("worker", "set", "--name=b") == 0
+    await wait_until(lambda: machine.cluster.state.scheduling.sessions)
+    assert await machine.run_command("worker", "stop") == 0

@@ -52,6 +52,19 @@ def test_systemd_unit_keeps_the_proxy_and_is_undone(commands, directory, tmp_pat
     assert not autostart.disable_autostart(directory, is_default_directory=True)
 
 
+def test_repeat_in_a_shell_without_a_proxy_keeps_the_proxy(commands, directory, monkeypatch):
+    def enable_with(**variables):
+        monkeypatch.setattr(autostart.os, "environ", {"HOME": str(directory), **variables})
+        autostart.enable_autostart(directory, is_default_directory=True)
+        return json.loads((directory / supervisor.ENVIRONMENT_FILE_NAME).read_text())
+
+    first = enable_with(HTTPS_PROXY="http://a", NO_PROXY="b")
+    assert enable_with(NO_PROXY="*", https_proxy="") == first
+    assert enable_with(ALL_PROXY="http://c") == {"ALL_PROXY": "http://c"}
+    autostart.disable_autostart(directory, is_default_directory=True)
+    assert enable_with() == {}
+
+
 def test_own_unit_and_missing_invite_are_refused(commands, directory, tmp_path):
     with pytest.raises(ConfigError, match="has not joined"):
         autostart.enable_autostart(tmp_path / "new", is_default_directory=False)
