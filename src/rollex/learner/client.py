@@ -498,7 +498,8 @@ class LearnerClient(LoopOwner):
         else:
             view = view or await (fetch_run if self._rank.index else wait_for_run)(self._ledger)
             # `OpenSession` refuses another policy on rank 0, with a more precise error.
-            if self._rank.index or self.settings.policy == view.settings.policy:
+            policy, run_policy = self.settings.policy, view.settings.policy
+            if self._rank.index or policy.omit_revision() == run_policy.omit_revision():
                 await self._publisher.check_fingerprint(view.run.description.fingerprint)
             async with abort_when_fenced(partial(check_run, self._ledger, view)):
                 self.problems = await reload_problems(environment, view.run, self._source)

@@ -188,7 +188,8 @@ class Publisher:
                 Reason.SELF_TEST_FAILED,
                 f"run.policy has fingerprint {fingerprint.hex()} on this machine, but the run has "
                 f"{expected.hex()}; restore the model files and library versions that it was "
-                "created with, or use `rollex run new --from-version`",
+                "created with, set run.policy.options.revision if the model's branch has moved, "
+                "or use `rollex run new --from-version`",
             )
 
     async def close(self) -> None:

@@ -36,6 +36,10 @@ class PluginSpec(Struct, frozen=True, forbid_unknown_fields=True):
         """Return the spec with which a role loads a policy that has stored `content`."""
         return PluginSpec(self.name, self.options | {"policy_file": content})
 
+    def omit_revision(self) -> "PluginSpec":
+        """A policy's `revision` only locates its files, which the run's fingerprint identifies."""
+        return PluginSpec(self.name, {k: v for k, v in self.options.items() if k != "revision"})
+
 
 class SamplingParameters(Struct, frozen=True, forbid_unknown_fields=True):
     max_tokens: MaxTokens = 23

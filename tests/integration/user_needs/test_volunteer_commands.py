@@ -55,8 +55,7 @@ async def test_the_disk_cap_holds_and_only_its_own_files_are_deleted(machine):
     cluster = machine.cluster
     for version in range(1, 11):
         await cluster.publish_versions()
-        [session] = cluster.state.scheduling.sessions.values()
-        await wait_until(lambda version=version, session=session: session.version == version)
+        await machine.wait_for_status(installed_version=version)
         sizes = {}
         for entry in os.scandir(machine.directory / "weights"):
             with contextlib.suppress(FileNotFoundError):

@@ -121,6 +121,8 @@ def _check_cell_count(state: RootState, cell_count: int) -> None:
 def _check_fixed_settings(state: RootState, settings: RunSettings) -> None:
     for name in FIXED_SETTINGS:
         stored, given = getattr(state.settings, name), getattr(settings, name)
+        if name == "policy":
+            stored, given = stored.omit_revision(), given.omit_revision()
         if given != stored:
             raise RefusedError(
                 Reason.CONFLICT,
