@@ -160,8 +160,8 @@ async def test_generated_code_runs_only_after_a_notice_and_with_a_sandbox(
         assert expected_text in machine.read_log()
         sample = machine.cluster.state.samples[1]
         await wait_until(lambda: sample.payload_digest)
-        payload = decode_payload(machine.cluster.stores.blobs[sample.payload_digest])
-        assert (payload.score is not None) == is_scored
+        [payload] = await machine.cluster.stores.get_payloads([sample])
+        assert (decode_payload(payload).score is not None) == is_scored
 
 
 @pytest.mark.parametrize(
