@@ -32,7 +32,7 @@ def find_proxy(url: str, *, is_relay: bool = False) -> URL | None:
         parsed, proxies = URL(url), getproxies()
         keys = parsed.scheme, *(("https", "http") if is_relay else ()), *_FALLBACK_KEYS
         key = next((key for key in keys if key in proxies), None)
-        if key is None or proxy_bypass(parsed.host_port_subcomponent or ""):
+        if key is None or _is_exempt(parsed):
             return None
         proxy = URL(proxies[key] if "://" in proxies[key] else f"http://{proxies[key]}")
     except ValueError:
@@ -53,6 +53,11 @@ def describe_route(url: str) -> str:
         return f"{url} through the proxy {proxy.with_user(None)}"
     if not has_proxy():
         return url
-    if proxy_bypass(URL(url).host_port_subcomponent or ""):
+    if _is_exempt(URL(url)):
         return f"{url} directly, since NO_PROXY or the system's settings exempt it"
     return f"{url} directly, since neither {URL(url).scheme.upper()}_PROXY nor ALL_PROXY is set"
+
+
+def _is_exempt(url: URL) -> bool:
+    """NO_PROXY may have an IPv6 address with or without brackets."""
+    return any(proxy_bypass(host or "") for host in {url.host_port_subcomponent, url.raw_host})

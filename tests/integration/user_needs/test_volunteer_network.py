@@ -16,6 +16,7 @@ from rollex.protocol.errors import UnavailableError
 from rollex.protocol.invites import encode_invite
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.swarm import Priority
+from rollex.transport.proxies import find_proxy
 from rollex.weights.swarm.transport import HttpTransport
 from rollex.worker.doctor import diagnose_worker
 from rollex.worker.link import WebSocketLink, create_ssl_context
@@ -107,6 +108,14 @@ async def test_no_proxy_is_honoured(cluster, proxy, monkeypatch):
     monkeypatch.setenv("NO_PROXY", LOOPBACK)
     await submit_sample_over_tls(cluster)
     assert not proxy.requests
+
+
+@pytest.mark.parametrize("no_proxy", ["::1", "[::1]"])
+def test_no_proxy_may_name_an_ipv6_address(no_proxy, monkeypatch):
+    monkeypatch.setenv("HTTPS_PROXY", "http://proxy")
+    monkeypatch.setenv("NO_PROXY", no_proxy)
+    assert find_proxy("https://[::1]:7443") is None
+    assert find_proxy("https://[::2]:7443") is not None
 
 
 async def test_all_proxy_is_used(cluster, proxy, monkeypatch):
