@@ -162,11 +162,13 @@ class SampleReporter:
         """`workers`, by ID, saves a query for each worker that it has."""
         payloads = await read_retained_payloads(cell.ledger, cell.blobs, samples)
         await self._stored.fetch_missing(sample.problem_index for sample in samples)
+        own_workers = {
+            worker_id: workers.get(worker_id) or await self._fetch_worker(worker_id)
+            for worker_id in {sample.worker_id for sample in samples}
+        }
         reports = []
         for sample, payload in zip(samples, payloads, strict=True):
-            worker_id = sample.worker_id
-            worker = workers.get(worker_id) or await self._fetch_worker(worker_id)
-            report = self._build_report(sample, worker)
+            report = self._build_report(sample, own_workers[sample.worker_id])
             if payload is not None:
                 decoded = decode_payload(payload)
                 content = asdict(describe_generation(decoded.generation, self._policy))
