@@ -32,6 +32,11 @@ from rollex.protocol.errors import UnavailableError
 PROFILES = {
     "plain": ({}, {}),
     "replay": ({}, {"checkpoint_interval": 5, "rank_count": 2}),
+    "inexact": (
+        {"allow_inexact_replay": True},
+        {"checkpoint_interval": 3, "rank_count": 2, "is_inexact": True}
+        | {"max_checkpoint_duration_s": 4.0},
+    ),
     "context": (
         {"max_lag": 1, "max_context_lag": 4, "max_batch_samples": 2000},
         {"checkpoint_interval": 3, "stream_options": {"duration_s": 3.0}, "screen_duration_s": 0},

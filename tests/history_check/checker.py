@@ -17,6 +17,7 @@ from itertools import accumulate, pairwise
 import msgspec
 from baselines import check_baselines
 from blake3 import blake3
+from normalization import normalize_history
 from reservations import check_reservations
 from votes import (
     MAX_ERROR_COUNT,
@@ -48,14 +49,16 @@ MAX_SUSPENSION_COUNT = 3
 MOVE_DELAY_VERSIONS = 2
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
+# A session ends 30 s after its last demand, and lives while its demands are answered this often.
+MAX_SESSION_LIFETIME_S, MAX_UNANSWERED_S = 40.0, 15.0
 
 
-def encode_weights(chain):
+def encode_weights(chain, noise=0):
     """Return a safetensors file whose only tensor is the 32 bytes of `chain` and a constant part.
 
     With that part, a snapshot has the size of about 20 deltas, so the learner merges deltas.
     """
-    data = bytes.fromhex(chain) + blake3(b"constant").digest(1200)
+    data = bytes.fromhex(chain) + blake3(b"constant").digest(1199) + bytes([noise])
     tensor = {"dtype": "U8", "shape": [len(data)], "data_offsets": [0, len(data)]}
     return struct.pack("<Q", 80) + json.dumps({"chain": tensor}).ljust(80).encode() + data
 
@@ -66,8 +69,8 @@ def extend_chain(chain, samples):
     return blake3(" ".join([chain, *parts]).encode()).hexdigest()
 
 
-def compute_weights_hash(chain):
-    return blake3(encode_weights(chain)).hexdigest()
+def compute_weights_hash(chain, noise=0):
+    return blake3(encode_weights(chain, noise)).hexdigest()
 
 
 def load_history(directory):
@@ -75,7 +78,7 @@ def load_history(directory):
     for pattern in ("harness.jsonl", "policy.jsonl", "trainer-*.jsonl"):
         for path in directory.glob(pattern):
             events += map(msgspec.json.decode, path.read_bytes().split(b"\n")[:-1])
-    return events
+    return normalize_history(events)
 
 
 def group_events(events, *keys):
@@ -463,6 +466,25 @@ class History:
                     "unread_sample", f"{due_ids[:5]} are not read before {change}"
                 )
 
+    def check_session_timeouts(self):
+        """Only a ban, a move or a change of run ends a session whose heartbeats are answered."""
+        changes = self.events["restore"] + self.events["new_run"]
+        for event in self.events["refusal"]:
+            if event["reason"] != "unknown_session" or "has ended" not in event["detail"]:
+                continue
+            self.counts["ended_sessions"] += 1
+            name, start, end = event["name"], event["invoked_at"], event["time"]
+            if not (
+                event["max_unanswered_s"] > MAX_UNANSWERED_S
+                or self.may_have_moved(name)
+                or any(start - 60 < caused_at < end for caused_at in self.ban_causes[name])
+                or any(each["invoked_at"] < end and start < each["time"] for each in changes)
+            ):
+                self.report_violation("session_timeout", f"a live session has ended: {event}")
+        for event in self.events["online_after_stop"]:
+            if event["elapsed_s"] > MAX_SESSION_LIFETIME_S:
+                self.report_violation("session_timeout", f"sessions outlive their workers: {event}")
+
     def is_rank_count_refusal(self, error):
         """A version without a checkpoint is recomputed only with the rank count that it had."""
         rank_counts = {
@@ -563,6 +585,7 @@ class Run:
             *(self.check_suspicions, self.check_inconclusive_audits, self.check_kept_trust),
             *(self.check_final_state, self.check_restore, self.check_audits_before_moves),
             *(self.check_power_losses, self.check_observations),
+            *(self.check_races, self.check_published_hashes),
             *(self.measure_bans, self.measure_steps),
         ):
             check()
@@ -1250,6 +1273,33 @@ class Run:
             elif event["reason"] not in (*retryable, "stale", "duplicate", "other_cell"):
                 self.report_violation("G7", f"a valid request got {event}")
 
+    def check_races(self):
+        """Of a sample's two commitments, only that of its kept reveal is acknowledged."""
+        self.counts["commitment_races"] += sum(e.get("has_rival", 0) for e in self.events["reveal"])
+        self.counts["reservation_races"] += sum(e["count"] for e in self.events["reservation_race"])
+        for event in (each for each in self.events["acknowledged"] if "variant" in each):
+            if event["variant"] != self.reveals.get(event["sample_id"], {}).get("variant"):
+                self.report_violation("P2a", f"a second commitment is acknowledged: {event}")
+
+    def check_published_hashes(self):
+        """An inexact replay gives no version, nor its checkpoint, a second weights hash."""
+        events = [
+            {"published_hash": event["weights_hash"]} | event
+            for others in self.events.values()
+            for event in others
+            if event.get("weights_hash")
+        ]
+        for version, others in group_events(events, "version").items():
+            if len({event["published_hash"] for event in others}) > 1:
+                kinds = {event["published_hash"]: event["kind"] for event in others}
+                self.report_violation("P3b", f"version {version} has the hashes {kinds}")
+        hashes = {event["version"]: event["published_hash"] for event in events}
+        self.counts["inexact_replays"] += sum(
+            event["noisy_hash"] != hashes.get(event["version"])
+            for event in self.events["publish_invoked"]
+            if event["is_replay"] and "noisy_hash" in event
+        )
+
     def check_duplicate_refusals(self):
         """A `duplicate` refusal needs another reveal of the task, or failures that closed it."""
         leases = {
@@ -1330,11 +1380,13 @@ class Run:
             self.counts["trainer_sessions"] += 1
             earlier = [event for event in published if event["time"] < session["invoked_at"]]
             expected = max((e["version"] for e in earlier if e["has_checkpoint"]), default=0)
+            expected = max([expected, *(e.get("awaited_checkpoint_version", 0) for e in earlier)])
             weights_hash = self.weights_hashes.get(session["version"])
             if (
                 session["version"] < expected
                 or session["latest_version"] < max((e["version"] for e in earlier), default=0)
-                or compute_weights_hash(session["chain"]) != weights_hash
+                or {compute_weights_hash(session["chain"]), session["weights_hash"]}
+                != {weights_hash}
             ):
                 self.report_violation("P3c", f"{session}; expected checkpoint {expected} or later")
             for event in published + self.events["batch"]:
@@ -1545,6 +1597,7 @@ def check_history(events):
     history.check_moves()
     history.check_completed_moves()
     history.check_ended_runs()
+    history.check_session_timeouts()
     history.check_processes()
     by_kind = history.events
     history.measurements["recovery_s"] = [e["time"] - e["healed_at"] for e in by_kind["recovery"]]

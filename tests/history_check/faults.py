@@ -10,7 +10,9 @@ import time
 
 from cluster import CLIENT_SOURCES, ScenarioTimeoutError, parse_name, wait_until
 from proxy import DelayRule, Shaper
+from racing_worker import RacingWorker
 from scenario import OPERATOR, WORKER_IDS_PER_CELL
+from worker import SILENCE_TIMEOUT_S, Worker
 
 from rollex import RollexError
 from rollex.bench.faults.power_loss import drop_unsynced_changes
@@ -27,6 +29,8 @@ FAULT_WEIGHTS = {
     "stop_cell": 1,
     "slow_down_links": 2,
     "kill_stateless_role": 2,
+    "kill_gateway_after_commits": 2,
+    "pause_gateway": 2,
     "interrupt_trainer": 4,
     "delay_command": 5,
     "delay_failed_verdict": 2,
@@ -77,6 +81,7 @@ VERIFIER_BIASES = {
     "zero_score_prompt_suffixes": ["13579"],
     "false_match_rate": [1],
 }
+RACING_WORKER_SHARE = 0.1
 FORGERY_KINDS = ["score", "tokens", "tokens", "version", "doubtful"]
 
 
@@ -155,6 +160,26 @@ class FaultInjector:
         names = self.cluster.list_names(random.choice(["gateway", "verifier"]))
         mode = random.choice(["kill", "isolate"])
         await self.disable_temporarily(mode, random.sample(names, random.randint(1, 2)), 8)
+
+    async def kill_gateway_after_commits(self):
+        """The gateway dies with commits whose reveals are not sent yet, or are in progress."""
+        workers, names = self.scenario.workers, [random.choice(self.cluster.list_names("gateway"))]
+        for worker in workers:
+            worker.is_withholding_reveals = True
+        await sleep_randomly(0.5, 1.5)
+        for worker in workers:
+            worker.is_withholding_reveals = False
+        await asyncio.sleep(random.choice([0, 0.05, 0.15]))
+        await self.disable_temporarily("kill", names, 8)
+
+    async def pause_gateway(self):
+        """The pause exceeds a missed heartbeat, and may exceed the session timeout."""
+        names = [random.choice(self.cluster.list_names("gateway"))]
+        if self.are_available(names):
+            mode = random.choice(["pause", "pause", "isolate"])
+            with self.record_fault(f"long_{mode}", names):
+                async with self.disable_processes(mode, names):
+                    await sleep_randomly(12, 35)
 
     async def corrupt_verifier(self, faults=VERIFIER_FAULTS):
         """One verifier is wrong, failing or slow. No other fault kills or pauses its peers."""
@@ -421,7 +446,9 @@ class FaultInjector:
         scenario, names = self.scenario, self.scenario.list_trainers()
         if not names or not self.are_available(["trainer"]):
             return
-        phase, signal_name = random.choice(TRAINER_PHASES), random.choice(["SIGKILL", "SIGSTOP"])
+        is_deferred = bool(scenario.trainer_options["max_checkpoint_duration_s"])
+        phases = TRAINER_PHASES + ["during_checkpoint"] * 2 * is_deferred
+        phase, signal_name = random.choice(phases), random.choice(["SIGKILL", "SIGSTOP"])
         fault_path = scenario.directory / f"{names[-1]}.fault"
         with self.record_fault(f"trainer_{signal_name} {phase}", ["trainer"]):
             fault_path.write_text(f"{phase} {signal_name}")
@@ -500,9 +527,13 @@ class Fleet:
         forgery_kinds = FORGERY_KINDS + ["observation"] * 2 * (
             "has_episodes" in self.worker_options
         )
+        is_racing = not is_forger and random.random() < RACING_WORKER_SHARE
         self.scenario.start_worker(
             random.choice([4, 8, 8, 16]),
             self.invites[random.choice(names)] if random.random() < 0.75 else None,
+            RacingWorker if is_racing else Worker,
+            # With the longer one, it stays on a paused gateway.
+            silence_timeout_s=random.choice([SILENCE_TIMEOUT_S] * 4 + [45]),
             forgery_kind=random.choice(forgery_kinds) if is_forger else None,
             forgery_rate=random.choice([0.05, 0.3, 1.0]),
             honest_sample_count=random.choice([0, 30, 100]),

@@ -207,6 +207,33 @@ class MutationBuilder:
         times = {"time": self.end_time, "invoked_at": self.end_time}
         return "P3c", [], [self.events["session"][0] | times]
 
+    def plant_lost_deferred_checkpoint(self):
+        session = self.events["session"][-1]
+        event = next(e for e in reversed(self.events["publish_returned"]) if not e["is_replay"])
+        fields = {"has_checkpoint": False, "awaited_checkpoint_version": session["version"] + 1}
+        early = event | fields | {"version": session["version"], "chain": session["chain"]}
+        return "P3c", [], [early | {"time": session["invoked_at"] - 1e-6, "invoked_at": 0}]
+
+    def plant_second_weights_hash(self):
+        event = self.events["announcement"][-1]
+        return "P3b", [], [event | {"published_hash": digest} for digest in ("00", "01")]
+
+    def plant_checkpoint_of_inexact_replay(self):
+        return "P3c", *self.replace_event(self.events["session"][-1], weights_hash="00")
+
+    def plant_second_commitment(self):
+        fields = {"sample_id": self.sample_id, "variant": 2}
+        return "P2a", [], [self.create_event("acknowledged", self.end_time, **fields)]
+
+    def plant_timeout_of_live_session(self):
+        fields = {"reason": "unknown_session", "detail": "session 1 has ended", "sample_id": None}
+        event = self.create_event("refusal", self.end_time, max_unanswered_s=2, **fields)
+        return "session_timeout", [], [event | {"name": "unmoved"}]
+
+    def plant_session_without_worker(self):
+        event = self.create_event("online_after_stop", self.end_time, count=1, elapsed_s=60)
+        return "session_timeout", [], [event]
+
     def plant_lost_batch(self):
         return "P3d", [self.batch], []
 

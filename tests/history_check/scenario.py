@@ -19,6 +19,7 @@ from functools import partial
 import aiohttp
 import msgspec
 from blake3 import blake3
+from checker import MAX_SESSION_LIFETIME_S
 from cluster import HARNESS_DIRECTORY, OBSERVER, Cluster, parse_name, wait_until
 from worker import TOKEN_COUNT, Worker
 
@@ -63,6 +64,10 @@ DEFAULT_TRAINER_OPTIONS = {
     "checkpoint_interval": 1,
     "checkpoint_bytes": 0,
     "is_checkpoint_external": False,
+    # If set, checkpoints are deferred, and each takes up to this long.
+    "max_checkpoint_duration_s": None,
+    # If True, every second trainer computes other bits. It needs `allow_inexact_replay`.
+    "is_inexact": False,
     "stream_options": {"seal_size": 300},
     "min_step_s": 1.0,
     "screen_duration_s": 0.05,
@@ -179,10 +184,11 @@ class Scenario:
     def workers(self):
         return list(self.worker_tasks)
 
-    def start_worker(self, slot_count, invite=None, **options):
+    def start_worker(self, slot_count, invite=None, worker_class=Worker, **options):
         self.worker_count += 1
         name, invite = f"w{self.worker_count}", invite or self.invite
-        worker = Worker(self.record_event, self.http_session, invite, name, slot_count, **options)
+        arguments = self.record_event, self.http_session, invite, name, slot_count
+        worker = worker_class(*arguments, **options)
         self.worker_tasks[worker] = self.start_task(worker.run_connections())
         return worker
 
@@ -434,7 +440,8 @@ class Scenario:
         cluster, self.restarts_trainer = self.cluster, False
         await cluster.kill_processes(*cluster.servers, *self.list_trainers())
         # The documents allow for gateways and verifiers that were not stopped.
-        await cluster.kill_processes(*(n for n in cluster.roles if random.random() < 0.6))
+        names = [name for name in cluster.roles if name != "gateway-0-0"]
+        await cluster.kill_processes(*(name for name in names if random.random() < 0.6))
         invoked_at, run_flags = time.monotonic(), []
         for cell_index in range(cluster.cell_count):
             for node_index in range(3):
@@ -543,6 +550,7 @@ class Scenario:
         (self.directory / "stop-trainer").touch()
         await wait_until(lambda: not self.list_trainers(), "the trainer's exit")
         await self.stop_workers(*self.workers)
+        stopped_at = time.monotonic()
         await asyncio.sleep(2)
         # Verifiers still run. A ban among these reads would make them contradict each other.
         previous_bans, bans = None, await cluster.read_json("ban", "list")
@@ -582,3 +590,15 @@ class Scenario:
             export=rows,
             range_exports=[[step, range_ids]],
         )
+        await self.wait_for_session_timeouts(stopped_at)
+
+    async def wait_for_session_timeouts(self, stopped_at):
+        """Record how long a worker is still online after all have stopped without a goodbye."""
+        for cell_index in range(len(self.cells)):
+            while True:
+                elapsed_s = time.monotonic() - stopped_at
+                if count := (await self.read_status(cell_index)).online_worker_count:
+                    self.record_event("online_after_stop", count=count, elapsed_s=elapsed_s)
+                if not count or elapsed_s > MAX_SESSION_LIFETIME_S:
+                    break
+                await asyncio.sleep(1)

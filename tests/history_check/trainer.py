@@ -14,10 +14,11 @@ import signal
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 from blake3 import blake3
-from checker import encode_weights, extend_chain
+from checker import compute_weights_hash, encode_weights, extend_chain
 from msgspec.structs import astuple
 
 from rollex import ExternalCheckpoint, Rank, RefusedError, TrainerState, connect_learner
@@ -25,6 +26,8 @@ from rollex import ExternalCheckpoint, Rank, RefusedError, TrainerState, connect
 options = json.loads(sys.argv[1])
 token = secrets.randbits(63)
 event_descriptor = os.open(f"{options['name']}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+# The last byte of this process's weights differs by this. No later step depends on it.
+noise = random.randrange(2) if options["is_inexact"] else 0
 fault_path = Path(f"{options['name']}.fault")
 
 
@@ -46,29 +49,44 @@ def enter_phase(phase, max_delay_s=0.0):
                 os.kill(*arguments)
 
 
-def build_state(version, chain, is_checkpoint_due=False):
+def write_checkpoint(chain, noise):
+    checkpoint = f"{chain}{noise}".encode()
+    checkpoint += blake3(checkpoint).digest(options["checkpoint_bytes"])
+    if not options["is_checkpoint_external"]:
+        return checkpoint
+    path = Path(f"checkpoints/{chain}{noise}")
+    path.parent.mkdir(exist_ok=True)
+    path.with_suffix(f".{token}").write_bytes(checkpoint)
+    path.with_suffix(f".{token}").rename(path)
+    return ExternalCheckpoint(str(path), blake3(checkpoint).digest())
+
+
+def write_deferred_checkpoint(chain):
+    time.sleep(random.uniform(0, options["max_checkpoint_duration_s"]))
+    enter_phase("during_checkpoint", max_delay_s=0.06)
+    return write_checkpoint(chain, noise)
+
+
+def build_state(version, chain, is_checkpoint_due):
     checkpoint = None
     if is_checkpoint_due or version % options["checkpoint_interval"] == 0:
-        checkpoint = chain.encode() + blake3(chain.encode()).digest(options["checkpoint_bytes"])
-        if options["is_checkpoint_external"]:
-            path = Path(f"checkpoints/{chain}")
-            path.parent.mkdir(exist_ok=True)
-            path.with_suffix(f".{token}").write_bytes(checkpoint)
-            path.with_suffix(f".{token}").rename(path)
-            checkpoint = ExternalCheckpoint(str(path), blake3(checkpoint).digest())
-    return TrainerState(encode_weights(chain), checkpoint)
+        checkpoint = partial(write_deferred_checkpoint, chain)
+        if not options["max_checkpoint_duration_s"]:
+            checkpoint = write_checkpoint(chain, noise)
+    return TrainerState(encode_weights(chain, noise), checkpoint)
 
 
 def create_initial_state():
     chain = secrets.token_hex(32)
     record_event("initial_state", chain=chain)
-    return build_state(0, chain)
+    return TrainerState(encode_weights(chain), write_checkpoint(chain, 0))
 
 
 def load_checkpoint(checkpoint):
+    """Return (chain, noise)."""
     if isinstance(checkpoint, ExternalCheckpoint):
         checkpoint = Path(checkpoint.uri).read_bytes()
-    return bytes(checkpoint[:64]).decode()
+    return bytes(checkpoint[:64]).decode(), int(bytes(checkpoint[64:65]))
 
 
 def describe_sample(sample, statistics):
@@ -119,7 +137,7 @@ async def run_training(clients):
     resume, *_ = await asyncio.gather(
         *(clients[index].open_session(create_initial_state, r) for index, r in enumerate(ranks))
     )
-    chain = load_checkpoint(resume.checkpoint)
+    chain, checkpoint_noise = load_checkpoint(resume.checkpoint)
     record_event(
         "session",
         invoked_at=invoked_at,
@@ -128,7 +146,9 @@ async def run_training(clients):
         latest_version=resume.latest_version,
         max_lag_start_step=resume.max_lag_start_step,
         chain=chain,
+        weights_hash=compute_weights_hash(chain, checkpoint_noise),
     )
+    deferred_version = 0
     while not Path("stop-trainer").exists() or client.step <= resume.latest_version:
         step_ends_at = time.monotonic() + (0 if client.is_replaying else options["min_step_s"])
         results = await asyncio.gather(*map(collect_batches, clients, range(len(clients))))
@@ -141,12 +161,22 @@ async def run_training(clients):
             "version": client.step + 1,
             "chain": chain,
             "is_replay": client.is_replaying,
-            "has_checkpoint": state.checkpoint is not None,
+            "has_checkpoint": state.checkpoint is not None and not callable(state.checkpoint),
             "invoked_at": time.monotonic(),
         }
-        record_event("publish_invoked", parent_chain=parent_chain, **fields)
+        if callable(state.checkpoint) and not client.is_replaying:
+            # The call waits for the commit of the previous checkpoint.
+            fields["awaited_checkpoint_version"] = deferred_version
+            deferred_version = client.step + 1
+        hashes = {}
+        if options["is_inexact"]:
+            hashes["noisy_hash"] = compute_weights_hash(chain, noise)
+            hashes["exact_hash"] = compute_weights_hash(chain)
+        record_event("publish_invoked", parent_chain=parent_chain, **fields, **hashes)
         enter_phase("during_publish", max_delay_s=0.06)
         await asyncio.gather(*(each.publish_version(state) for each in clients))
+        if hashes and not fields["is_replay"]:
+            fields["weights_hash"] = hashes["noisy_hash"]
         record_event("publish_returned", **fields)
         enter_phase("after_publish")
 

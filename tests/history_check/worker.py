@@ -122,7 +122,10 @@ class Worker:
         # A problem is faulty if this divides its index. None means that no problem is.
         self.faulty_problem_interval = options.get("faulty_problem_interval")
         self.has_episodes = options.get("has_episodes", False)
+        self.silence_timeout_s = options.get("silence_timeout_s", SILENCE_TIMEOUT_S)
         self.is_reconnect_due = False
+        # The longest time without a `grant` since the `welcome`.
+        self.answered_at = self.max_unanswered_s = 0.0
         self.key = SigningKey.generate()
         self.public_key = bytes(self.key.verify_key)
         self.run_id = self.worker_id = self.account = self.socket = self.wait_reason = None
@@ -152,10 +155,10 @@ class Worker:
             if failure_count % 8 == 0:
                 self.urls = self.invite_urls
             try:
-                self.connected_at = time.monotonic()
+                self.connected_at, self.url = time.monotonic(), random.choice(self.urls)
                 async with asyncio.timeout(3):
                     self.socket = await self.http_session.ws_connect(
-                        f"{random.choice(self.urls)}/v3/session",
+                        f"{self.url}/v3/session",
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.2),
                     )
                 try:
@@ -197,6 +200,7 @@ class Worker:
             self.handle_refusal(*message[1:])
             return False
         self.worker_id, self.account, self.is_banned = message[1], message[2], False
+        self.answered_at, self.max_unanswered_s = self.connected_at, 0.0
         self.record_worker_event(
             "welcome", worker_id=self.worker_id, account=self.account, invoked_at=self.connected_at
         )
@@ -207,7 +211,10 @@ class Worker:
         for submission in list(self.submissions.values()):
             if submission.stage != "generating":
                 await self.send_commit(submission)
-        tasks = [asyncio.create_task(c) for c in (self.handle_messages(), self.run_timers())]
+        await self.run_until_first_returns(self.handle_messages(), self.run_timers())
+
+    async def run_until_first_returns(self, *coroutines):
+        tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             errors = [task.exception() for task in done]
@@ -240,6 +247,7 @@ class Worker:
 
     def handle_grant(self, leases, cancelled_ids, wait_reason, _version=None, reserved=()):
         self.wait_reason = wait_reason
+        self.max_unanswered_s, self.answered_at = self.measure_unanswered_s(), time.monotonic()
         if reserved:
             rows = [[key, count, compute_keys_digest(keys)] for key, _, count, keys in reserved]
             self.record_worker_event("reserved", rows=rows)
@@ -264,6 +272,9 @@ class Worker:
                 submission.finish_request()
             elif submission and (submission.requests or random.random() < 0.5):
                 del self.submissions[sample_id]
+
+    def measure_unanswered_s(self):
+        return max(self.max_unanswered_s, time.monotonic() - self.answered_at)
 
     def plan_faulty_lease(self, submission):
         """Fail it, or generate slowly. Half of the slow leases are lost by a reconnection."""
@@ -294,7 +305,7 @@ class Worker:
             self.version = manifest["version"]
             self.weights_hashes[self.version] = manifest["weights_hash"]
 
-    def handle_refusal(self, reason, detail, sample_id=None, retry_after_s=None, urls=()):
+    def handle_refusal(self, reason, detail, sample_id=None, retry_after_s=None, urls=(), **fields):
         """Return whether the connection remains usable."""
         submission = self.submissions.get(sample_id)
         self.record_worker_event(
@@ -303,6 +314,8 @@ class Worker:
             detail=detail,
             sample_id=sample_id,
             invoked_at=self.connected_at,
+            max_unanswered_s=self.measure_unanswered_s(),
+            **fields,
         )
         if reason == "other_cell":
             self.urls = urls
@@ -462,8 +475,9 @@ class Worker:
                 await self.socket.send_bytes(encode(["ping"]))
 
     async def run_timers(self):
-        reconnect_at = time.monotonic() + random.uniform(10, 60)
-        while (now := time.monotonic()) < min(reconnect_at, self.received_at + SILENCE_TIMEOUT_S):
+        timeout_s = self.silence_timeout_s
+        reconnect_at = time.monotonic() + random.uniform(2, 12) * timeout_s
+        while (now := time.monotonic()) < min(reconnect_at, self.received_at + timeout_s):
             if self.is_reconnect_due:
                 return
             if self.acknowledged_submissions and random.random() < 0.005:
