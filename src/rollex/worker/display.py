@@ -1,6 +1,7 @@
 """Shows a worker's status: live on a terminal, and as log lines anywhere else."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 
@@ -95,7 +96,8 @@ async def show_status(console: Console, get_status: Callable[[], Status]) -> Non
                 _log_status(get_status())
         finally:
             _log_status(get_status())
-    with Live(console=console, auto_refresh=False) as live:
+    # A closed terminal's EIO may replace the `CancelledError`, and must not restart the display.
+    with contextlib.suppress(OSError), Live(console=console, auto_refresh=False) as live:
         try:
             while True:
                 live.update(render_status(get_status()), refresh=True)

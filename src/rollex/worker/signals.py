@@ -8,6 +8,7 @@ import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from functools import partial
 from types import FrameType
 
 # Windows ends a process 5 s after its console closes.
@@ -16,10 +17,11 @@ _CTRL_C_EVENT = 0
 
 
 @contextlib.contextmanager
-def handle_signals(request_exit: Callable[[bool], None]) -> Iterator[None]:
+def handle_signals(request_exit: Callable[[bool], None]) -> Iterator[Callable[[], None]]:
     """Call `request_exit(should_drain)` on the event loop. Only the first SIGINT drains.
 
-    It uses `signal.signal`, because event loops have no signal handlers on Windows.
+    It uses `signal.signal`, because event loops have no signal handlers on Windows. Call the
+    yielded function regularly, since a terminal can also close without a SIGHUP.
     """
     loop = asyncio.get_running_loop()
     is_draining = False
@@ -28,14 +30,13 @@ def handle_signals(request_exit: Callable[[bool], None]) -> Iterator[None]:
     # Under `nohup` it stays ignored.
     if hangup is not None and signal.getsignal(hangup) != signal.SIG_IGN:
         signal_numbers.append(hangup)
-    terminal_descriptors = [descriptor for descriptor in (1, 2) if os.isatty(descriptor)]
+    discard_closed_outputs = partial(_discard_closed_outputs, set(filter(os.isatty, (1, 2))))
 
     def handle_signal(signal_number: int, frame: FrameType | None) -> None:
         nonlocal is_draining
         should_drain = signal_number == signal.SIGINT and not is_draining
         is_draining = True
-        if signal_number == hangup:
-            _discard_closed_outputs(terminal_descriptors)
+        discard_closed_outputs()
         loop.call_soon_threadsafe(request_exit, should_drain)
 
     with contextlib.ExitStack() as stack:
@@ -46,10 +47,10 @@ def handle_signals(request_exit: Callable[[bool], None]) -> Iterator[None]:
         stack.enter_context(
             _handle_console_events(lambda: loop.call_soon_threadsafe(request_exit, False))
         )
-        yield
+        yield discard_closed_outputs
 
 
-def _discard_closed_outputs(descriptors: list[int]) -> None:
+def _discard_closed_outputs(descriptors: set[int]) -> None:
     """A write to a terminal that has hung up raises EIO."""
     for descriptor in descriptors:
         if not os.isatty(descriptor):

@@ -232,8 +232,11 @@ class _Volunteer:
 
     async def run(self) -> None:
         # psutil measures CPU use since the previous call of the same thread.
-        with handle_signals(self._request_exit), ThreadPoolExecutor(1) as pause_executor:
-            stop_task = asyncio.create_task(self._watch_stop_file())
+        with (
+            handle_signals(self._request_exit) as discard_closed_outputs,
+            ThreadPoolExecutor(1) as pause_executor,
+        ):
+            stop_task = asyncio.create_task(self._watch_stop_file(discard_closed_outputs))
             try:
                 await self._run_workers(pause_executor)
             finally:
@@ -242,9 +245,10 @@ class _Volunteer:
                 self._pause_policy.downloads.update_count()
                 self._pause_policy.downloads.save_count()
 
-    async def _watch_stop_file(self) -> None:
+    async def _watch_stop_file(self, discard_closed_outputs: Callable[[], None]) -> None:
         while not (self._directory / STOP_FILE_NAME).exists():
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+            discard_closed_outputs()
         self._request_exit(should_drain=False)
 
     def _request_exit(self, should_drain: bool) -> None:

@@ -71,9 +71,13 @@ async def test_invalid_change_keeps_the_limits(machine):
     await machine.wait_for_status(max_download_gb_per_month=7)
 
 
-async def test_closed_terminal_returns_the_leases(machine):
+@pytest.mark.parametrize("method", ["SIGHUP", "SIGTERM", "command"])
+async def test_closed_terminal_returns_the_leases(machine, method):
+    """Unless it gets SIGHUP, the worker outlives its terminal, on which writes raise EIO."""
+    launcher = () if method == "SIGHUP" else ("sh", "-c", 'trap "" HUP; exec "$@"', "sh")
     controller, terminal = pty.openpty()
     process = await asyncio.create_subprocess_exec(
+        *launcher,
         *(sys.executable, "-c", LOGIN_SCRIPT, *ROLLEX_COMMAND, "worker", "--cores=1", "--no-peers"),
         *(f"--invite={machine.cluster.invite_text}", f"--data-dir={machine.directory}"),
         stdin=terminal,
@@ -85,9 +89,13 @@ async def test_closed_terminal_returns_the_leases(machine):
     loop.remove_reader(controller)
     os.close(controller)
     os.close(terminal)
-    # A shell passes the signal on to the whole job.
-    os.killpg(process.pid, signal.SIGHUP)
-    assert await process.wait() == 0
+    if method == "command":
+        assert await machine.run_command("worker", "stop") == 0
+    else:
+        # A shell passes the signal on to the whole job.
+        os.killpg(process.pid, getattr(signal, method))
+    await wait_until(lambda: process.returncode is not None)
+    assert process.returncode == 0
     assert not machine.cluster.state.scheduling.sessions
 
 
