@@ -114,9 +114,9 @@ async def test_report_names_no_clean_checkpoint_that_inherits_the_samples(tmp_pa
         assert report["last_checkpoint_clean_in_run"] == 0
 
 
-async def test_exported_directory_loads_with_from_pretrained(tmp_path):
+async def test_exported_directory_loads_with_from_pretrained(tmp_path, monkeypatch):
     transformers = pytest.importorskip("transformers")
-    from rollex.policies.huggingface import export_weights
+    from rollex.policies.huggingface import HuggingFacePolicy, export_weights
     from tests.unit.policies.test_huggingface import create_policy
 
     (source := tmp_path / "source").mkdir()
@@ -130,9 +130,15 @@ async def test_exported_directory_loads_with_from_pretrained(tmp_path):
         await run_rollex("weights", "export", tmp_path / "model", "--config", cluster.directory)
         config.rms_norm_eps = 1e-3
         config.save_pretrained(source)
-        for _ in range(2):
-            with pytest.raises(RollexError, match="on this machine is not the run's"):
-                await runs.export_weights(cluster.clients, tmp_path / "changed", None)
+        for index in range(2):
+            # The run's stored files replace the changed ones.
+            await runs.export_weights(cluster.clients, later := tmp_path / f"later-{index}", None)
+            expected_text = (tmp_path / "model/config.json").read_text()
+            assert (later / "config.json").read_text() == expected_text
+            with monkeypatch.context() as patch:
+                patch.setattr(HuggingFacePolicy, "compute_fingerprint", lambda _: bytes(32))
+                with pytest.raises(RollexError, match="on this machine is not the run's"):
+                    await runs.export_weights(cluster.clients, tmp_path / "changed", None)
             await runs.end_run(cluster.clients, None)
     model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model")
     assert export_weights(model) == weights
