@@ -64,6 +64,18 @@ Each cell is the percent of the other honest samples that are flagged, short and
 Short samples with another seed were flagged in 98 to 99% before, and in 97% now. The tail matters for a model that loses more to int8 than SmolLM2 does.
 Adding the tail's spread to the maximum, instead of to the seventh value, gave 2.1% on exponential data.
 
+With lag, I trained that model in process for 40 steps at 5e-6, with one seed. Each step had a group of 8 answers to a word problem at each lag, and the reward rose from 0.19 to 0.38.
+Of the 1,248 samples above lag 0, a random share calibrates the screen step by step, and the others are screened. Each cell is the percent flagged at lags 1, 2, 3 and 4.
+
+| Calibration | Honest, all lags | Honest | Another seed | The third token from the end replaced |
+|---|---|---|---|---|
+| None | 0.2 | 0.0, 0.3, 0.3, 0.0 | 82, 80, 79, 80 | 98, 98, 98, 98 |
+| 30% | 0.7 | 0.2, 0.8, 1.1, 0.5 | 83, 83, 83, 82 | 98, 98, 98, 98 |
+| 998 samples of all steps, in advance | 1.5 | 1.7, 0.9, 2.0, 1.5 | 86, 85, 85, 83 | 98, 99, 98, 99 |
+
+Another seed is found less often than with the untrained model, and the rate fell during training. A trained model may give the same short answer for more seeds; I did not measure that.
+The replacement is the most probable other token, with its true log-probability, and the sample ends there.
+
 ## Mistakes
 
 - My first records included the samples that had just been trained on. They deviate more, and the screen never sees one.
