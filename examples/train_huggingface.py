@@ -30,6 +30,7 @@ from rollex.execution.episodes import build_request, generate_episodes
 from rollex.policies import load_policy
 
 EVALUATION_INTERVAL = 10
+CHECKPOINT_FILE_NAME = "state.safetensors"
 
 
 class Evaluator:
@@ -151,12 +152,17 @@ class Trainer(Evaluator):
         return tensor.clone()
 
     def save_checkpoint(self, tensors):
-        with create_checkpoint_path(self.directory, ".safetensors") as path:
-            safetensors.torch.save_file(tensors, path)
+        with create_checkpoint_path(self.directory) as path:
+            # In a directory, so that a crash does not leave the temporary file of `save_file`.
+            path.mkdir()
+            safetensors.torch.save_file(tensors, path / CHECKPOINT_FILE_NAME)
             return finish_checkpoint(path)
 
     def read_checkpoint(self, checkpoint):
-        return safetensors.torch.load(verify_checkpoint(checkpoint).read_bytes())
+        path = verify_checkpoint(checkpoint)
+        # In release 0.6.0, the checkpoint was the file itself.
+        file_path = path / CHECKPOINT_FILE_NAME if path.is_dir() else path
+        return safetensors.torch.load(file_path.read_bytes())
 
     def load_checkpoint(self, checkpoint):
         for full_name, tensor in self.read_checkpoint(checkpoint).items():

@@ -62,12 +62,14 @@ class ShardedTrainer(Trainer):
         distributed.all_reduce(totals)
         distributed.all_reduce(pass_count, distributed.ReduceOp.MAX)
         token_count, reward_sum, sample_count = totals.tolist()
-        for index in range(pass_count):
-            # FSDP averages over the ranks, and needs equal pass counts. Extra passes weigh 0.
-            weight = self.mesh.size() if index < len(samples) else 0.0
-            (-weight * self.compute_objective(samples[index % len(samples)])).backward()
-        self.apply_gradients(1 / token_count)
-        return self.export_state({"reward": reward_sum / sample_count})
+        # FSDP averages over the ranks, and needs equal pass counts. Extra passes weigh 0.
+        for sample in samples:
+            (-self.mesh.size() * self.compute_objective(sample)).backward()
+        # A replayed step has no samples if they were all in a cell that is now abandoned.
+        for _ in range(len(samples), max(1, int(pass_count))):
+            (0 * self.model(torch.zeros(1, 1, dtype=torch.long)).logits.sum()).backward()
+        self.apply_gradients(1 / max(1, token_count))
+        return self.export_state({"reward": reward_sum / max(1, sample_count)})
 
     def copy_tensor(self, tensor):
         return tensor.full_tensor() if isinstance(tensor, DTensor) else tensor.clone()

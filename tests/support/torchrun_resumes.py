@@ -20,7 +20,9 @@ from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.run import PluginSpec, Problem
 from rollex.protocol.settings import RunSettings
 
-LAST_VERSION = 4
+# By step and rank. After `cell abandon --drop-samples`, a rank or a step can have none.
+SAMPLE_COUNTS = [(2, 3), (2, 3), (1, 0), (0, 0), (2, 3), (2, 3)]
+LAST_VERSION = len(SAMPLE_COUNTS)
 
 
 class FixedBatchClient:
@@ -42,9 +44,8 @@ class FixedBatchClient:
 
     async def stream_batches(self, _screen):
         random = np.random.default_rng([self.step, distributed.get_rank()])
-        yield SimpleNamespace(
-            samples=[create_sample(random) for _ in range(2 + distributed.get_rank())]
-        )
+        count = SAMPLE_COUNTS[self.step][distributed.get_rank()]
+        yield SimpleNamespace(samples=[create_sample(random) for _ in range(count)])
 
     async def publish_version(self, state):
         checkpoints = [state.checkpoint() if distributed.get_rank() == 0 else None]

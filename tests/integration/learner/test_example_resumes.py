@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from rollex import delete_checkpoints, finish_checkpoint
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.settings import RunSettings
 from tests.support.int8_models import write_seeded_model
@@ -39,10 +40,10 @@ def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
     assert result.returncode == 0, result.stderr
 
     expected, resumed = (
-        safetensors_torch.load_file(*(tmp_path / name).iterdir())
+        safetensors_torch.load_file(*(tmp_path / name).glob("*/*.safetensors"))
         for name in ("uninterrupted", "resumed")
     )
-    assert expected["model.norm.weight/step"] == 4
+    assert expected["model.norm.weight/step"] == 6
     assert expected["model.norm.weight/exp_avg_sq"].min() > 0
     torch.testing.assert_close(resumed, expected, rtol=0, atol=0)
 
@@ -78,16 +79,21 @@ def test_fenced_trainer_cannot_overwrite_the_checkpoint_of_its_successor(trainer
 def test_fenced_trainer_cannot_delete_an_equal_checkpoint_of_its_successor(trainers):
     fenced, successor = (trainer.export_state({}).checkpoint() for trainer in trainers)
     assert fenced.digest == successor.digest
-    Path(fenced.uri).unlink()
+    delete_checkpoints([fenced.uri])
     assert trainers[1].read_checkpoint(successor)
 
 
 def test_full_disk_leaves_no_partial_checkpoint(trainers, monkeypatch):
     def write_and_fail(_tensors, path):
-        path.touch()
+        path.with_name(".temporary").touch()
         raise OSError("No space left on device")
 
     monkeypatch.setattr(safetensors_torch, "save_file", write_and_fail)
     with pytest.raises(OSError, match="No space"):
         trainers[0].export_state({}).checkpoint()
     assert not list(trainers[0].directory.iterdir())
+
+
+def test_checkpoint_file_of_an_earlier_release_is_read(trainers, tmp_path):
+    safetensors_torch.save_file({"value": torch.ones(1)}, path := tmp_path / "5.safetensors")
+    assert trainers[0].read_checkpoint(finish_checkpoint(path))["value"] == 1

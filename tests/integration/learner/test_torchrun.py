@@ -52,7 +52,7 @@ async def test_two_ranks_train_a_sharded_model_and_resume(tmp_path, monkeypatch)
 
     assert len(set(hashes)) == 4
     assert compute_digest(huggingface.export_weights(model)) == hashes[0]
-    tensors = load_file(*checkpoint_directory.iterdir())
+    tensors = load_file(*checkpoint_directory.glob("*/*.safetensors"))
     initial = list_values(model)
     for name, parameter in model.named_parameters():
         assert tensors[f"{name}/step"] == 3

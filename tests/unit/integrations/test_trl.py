@@ -86,6 +86,14 @@ def test_only_samples_that_reached_max_tokens_count_as_truncated(client, tmp_pat
     assert_equal_gradients(gradients, compute_expected_gradients(client, "dapo", skipped_index=3))
 
 
+@pytest.mark.parametrize("loss_type", ["dapo", "grpo", "bnpo", "cispo", "luspo", "vespo"])
+def test_step_without_samples_has_no_gradient(model_directory, tmp_path, loss_type):
+    client = FixedSampleClient(model_directory, [])
+    gradients, trainer = train_step(client, tmp_path, loss_type=loss_type, beta=0.1)
+    assert all(not gradient.any() for gradient in gradients.values())
+    assert (client.step, trainer.state.log_history[0]["sample_count"]) == (1, 0)
+
+
 def test_two_ranks_with_unequal_shares_compute_the_gradient_of_one(
     client, model_directory, tmp_path, monkeypatch
 ):

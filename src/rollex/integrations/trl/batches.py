@@ -28,6 +28,13 @@ class Row(NamedTuple):
     has_zero_signal: bool
 
 
+# TRL needs a row even in a replayed step whose samples were all in an abandoned cell. It is masked.
+_EMPTY_SEQUENCE = TrainingSequence(
+    np.zeros(2, np.int64), np.zeros(1, np.float32), np.zeros(1, bool)
+)
+_EMPTY_ROW = Row("", _EMPTY_SEQUENCE, 0.0, 0.0, False, True)
+
+
 def create_row(sample: TrainingSample, prompt_ids: list[int]) -> Row:
     return Row(
         sample.problem.prompt,
@@ -97,7 +104,7 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
         return result
 
     def _generate_and_score_completions(self, _: Any) -> dict[str, Any]:
-        rows: list[Row] = gather_object(self.read_rows())
+        rows: list[Row] = gather_object(self.read_rows()) or [_EMPTY_ROW]
         rank_count, pass_count = self.accelerator.num_processes, self.args.steps_per_generation
         # TRL needs equal row counts on all ranks and in all passes. Padding repeats a row, masked.
         local_count = math.ceil(len(rows) / rank_count)
@@ -151,7 +158,7 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
                 del metrics[name]
         for name, value in self.step_metrics.items():
             metrics[name][-1] = value
-        metrics["sample_count"].append(len(rows))
+        metrics["sample_count"].append(sum(row is not _EMPTY_ROW for row in rows))
         advantages = [row.advantage for row in rows + rows[-1:] * (logged_row_count - len(rows))]
         logged = self._logs["advantages"]
         for _ in range(min(len(logged), logged_row_count)):
