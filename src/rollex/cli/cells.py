@@ -24,7 +24,7 @@ def abandon_cells(
     from rollex.admin import abandonment
 
     config = load_command_config(config_path)
-    names = ", ".join(map(str, indexes))
+    names = ", ".join(map(str, sorted(set(indexes))))
     if not is_confirmed:
         typer.confirm(
             f"Give up the samples, credit and ban evidence of cell {names} for good?", abort=True

@@ -32,12 +32,15 @@ class BanIndex:
     ) -> tuple[list[BanSummary], int]:
         """Return up to `limit` bans after the `offset` newest, and the count of all bans.
 
-        The bans of a cell that is not in `statuses` are as last read.
+        The bans of a cell that is not in `statuses` are as last read, unless it is abandoned.
         """
         if (run_id := statuses[0].run_id) != self._run_id:
             # A restore from a backup removes bans.
             self._run_id, self._entries, self._summaries = run_id, [], defaultdict(list)
             self.is_read = False
+        for index in statuses[0].abandoned_cell_indexes:
+            if self._summaries.pop(index, None):
+                self._entries = [entry for entry in self._entries if entry.cell_index != index]
         for index in statuses:
             await self._add_new_bans(index)
         self.is_read = True

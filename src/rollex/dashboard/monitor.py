@@ -131,7 +131,10 @@ class Monitor:
         accounts_by_cell: list[list[Account]] = [[] for _ in self._clients.cells]
         while True:
             with contextlib.suppress(RollexError):
-                for index in sorted({0, *self.status.runs_by_cell}):
+                runs = self.status.runs_by_cell
+                for index in runs[0].abandoned_cell_indexes if 0 in runs else ():
+                    accounts_by_cell[index] = []
+                for index in sorted({0, *runs}):
                     accounts_by_cell[index] = await read_accounts(self._clients.cells[index])
                 self._leaderboard = await asyncio.to_thread(build_leaderboard, accounts_by_cell)
             await asyncio.sleep(POLL_INTERVAL_S)

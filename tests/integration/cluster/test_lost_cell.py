@@ -1,11 +1,14 @@
 """Going on without a cell that is lost for good. See docs/reference/cells.md."""
 
+import asyncio
+import json
 import shutil
 import signal
 
 from rollex import TrainerState, connect_learner
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.local.processes import LocalCluster
+from rollex.dashboard.monitor import Monitor
 from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.queries import ListSilentCells
 from tests.integration.cluster.test_cell_operations import wait_for_cell
@@ -45,6 +48,12 @@ async def replay_steps(cluster):
     return steps
 
 
+async def kill_second_cell(cluster):
+    for index in range(LEDGER_NODE_COUNT, 2 * LEDGER_NODE_COUNT):
+        await cluster.stop_process(f"ledger-{index}", signal.SIGKILL)
+    await poll_until(lambda: cluster.ledger.query(ListSilentCells()))
+
+
 async def test_run_goes_on_and_its_backup_restores_without_the_lost_cell(tmp_path):
     options = {"cell_count": 2, "overrides": SYNTHETIC_RUN}
     (backup_directory := tmp_path / "backup").mkdir()
@@ -64,9 +73,7 @@ async def test_run_goes_on_and_its_backup_restores_without_the_lost_cell(tmp_pat
         expected_steps = [[i for i in ids if get_sample_cell_index(i) == 0] for ids in steps]
         assert "is up" in (await run_rollex(*abandon, exit_code=2)).stderr
 
-        for index in range(LEDGER_NODE_COUNT, 2 * LEDGER_NODE_COUNT):
-            await cluster.stop_process(f"ledger-{index}", signal.SIGKILL)
-        await poll_until(lambda: cluster.ledger.query(ListSilentCells()))
+        await kill_second_cell(cluster)
         assert "preserved as" in (await run_rollex(*backup, "--skip-cell=1")).stderr
         shutil.copytree(backup_directory, tmp_path / "skipped")
         assert "--drop-samples" in (await run_rollex(*abandon, exit_code=2)).stderr
@@ -99,3 +106,29 @@ async def test_run_goes_on_and_its_backup_restores_without_the_lost_cell(tmp_pat
     assert "Cell 1 is abandoned" in (await run_rollex(*restore)).stdout
     async with LocalCluster(cluster.directory, **options) as cluster:
         assert await replay_steps(cluster) == expected_steps
+
+
+async def test_running_dashboard_drops_the_accounts_and_bans_of_an_abandoned_cell(tmp_path):
+    async def shows_counts(machine_count, ban_count):
+        bans = json.loads(await monitor.get_ban_page(0).get_body())
+        rows = monitor.find_accounts("bob", 0)["rows"] or []
+        counts = sum(row.machine_count for row in rows), bans["row_count"]
+        return counts == (machine_count, ban_count)
+
+    async with LocalCluster(tmp_path, cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        flags = ["--config", cluster.directory]
+        await train_steps(cluster.config_path, 0)
+        await wait_for_cell(cluster, 1, lambda status: status.cell_count == 2)
+        for index, account in enumerate(["ana", "bob"]):
+            await start_worker(cluster, "laptop", account)
+            await wait_for_cell(cluster, index, lambda status: status.online_worker_count)
+        await run_rollex("ban", "add", "--account=bob", "--reason=test", *flags)
+        monitor = Monitor(cluster.clients)
+        task = asyncio.create_task(monitor.run())
+        try:
+            await poll_until(lambda: shows_counts(1, 1))
+            await kill_second_cell(cluster)
+            await run_rollex("cell", "abandon", 1, "--yes", *flags)
+            await poll_until(lambda: shows_counts(0, 0))
+        finally:
+            task.cancel()

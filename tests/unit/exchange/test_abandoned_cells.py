@@ -63,6 +63,20 @@ def test_machines_enroll_again_with_a_used_up_invite_and_keep_their_bans():
     assert attach_key(cells, "third", "lab").reason is Reason.INVALID_INVITE
 
 
+def test_machines_enroll_again_with_a_revoked_invite_unless_it_names_an_account():
+    cells = TwoCells()
+    cells.import_account("lab", 2)
+    assert [cells.enroll_key(name) for name in ("first", "returning", "third")] == [0, 1, 0]
+    cells.reconcile_cell()
+    for account in ("open", "lab"):
+        cells.apply(commands.RevokeInvite(hash_text(account)))
+    abandon_cell(cells)
+
+    assert attach_key(cells, "returning", "lab").reason is Reason.INVALID_INVITE
+    assert isinstance(attach_key(cells, "returning", "open"), Welcome)
+    assert attach_key(cells, "new", "open").reason is Reason.INVALID_INVITE
+
+
 def test_moved_machines_get_their_records_back_and_keep_their_bans():
     cells = TwoCells()
     cells.add_credited_accounts(lab=2, cheats=2)

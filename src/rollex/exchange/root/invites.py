@@ -46,8 +46,11 @@ def import_invites(state: RootState, command: ImportAccounts) -> None:
 
 
 def get_usable_invite(state: RootState, invite_id: bytes, public_key: bytes) -> Invite:
-    """A machine of an abandoned cell has had its use already."""
-    invite = state.invites.get(invite_id)
+    """A machine of an abandoned cell may use a used-up invite, or a revoked open one.
+
+    The root does not know which was its own, and an account's revoked invite may have leaked.
+    """
+    invite, is_returning = state.invites.get(invite_id), public_key in state.bans_by_returning_key
     if invite is None and state.is_restored:
         raise RefusedError(
             Reason.UNAVAILABLE,
@@ -56,14 +59,14 @@ def get_usable_invite(state: RootState, invite_id: bytes, public_key: bytes) -> 
         )
     if invite is None:
         raise RefusedError(Reason.INVALID_INVITE, "this cluster did not issue the invite")
-    if invite.is_revoked:
+    if invite.is_revoked and not (is_returning and invite.account is None):
         raise RefusedError(Reason.INVALID_INVITE, "the operator has revoked the invite")
     if invite.is_suspended:
         raise RefusedError(
             Reason.UNAVAILABLE, "the operator has not yet resumed the invite after a restore"
         )
     max_uses = DEFAULT_MAX_INVITE_USES if invite.max_uses is None else invite.max_uses
-    if invite.use_count >= max_uses and public_key not in state.bans_by_returning_key:
+    if invite.use_count >= max_uses and not is_returning:
         raise RefusedError(
             Reason.INVALID_INVITE, f"the invite has enrolled its {max_uses} machines"
         )
