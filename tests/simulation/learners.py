@@ -323,3 +323,4 @@ def run_reconciler(cluster: Cluster) -> Process:
             yield from ledger.call(commands.ReportCell(CellReport(1, series=update.series), []))
             yield from ledger.call(commands.ReportUnreachableCell(update.view.epoch, 1))
             yield from ledger.call(commands.ReportLearnerError(update.view.epoch, 0, "simulation"))
+            yield from ledger.call(commands.ReleaseCheckpoint("uncommitted"))

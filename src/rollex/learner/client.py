@@ -41,6 +41,7 @@ from rollex.learner.batches import (
 )
 from rollex.learner.cells import MultiCellSupply
 from rollex.learner.claims import POLL_S, ClaimBuffer
+from rollex.learner.deferred_checkpoints import release_when_fenced
 from rollex.learner.error_reports import report_error
 from rollex.learner.fencing import abort_when_fenced
 from rollex.learner.group_comparison import GroupComparison
@@ -344,7 +345,8 @@ class LearnerClient(LoopOwner):
         if self._rank.index == 0:
             if state is None:
                 raise TypeError("state is None, but rank 0 must pass a TrainerState")
-            async with self._abort_when_fenced():
+            release = release_when_fenced(self._ledger, state.checkpoint)
+            async with release, self._abort_when_fenced():
                 await self._publish_state(state)
         else:
             await self._finish_step()
@@ -409,12 +411,10 @@ class LearnerClient(LoopOwner):
 
         Call it after `publish_version`. An earlier session may already have deleted some.
         """
+        deferred, was_pending = self._versions.deferred_checkpoint, self.is_checkpoint_pending
         uris = set(await self._ledger.query(ListReleasedCheckpoints()))
-        if self._versions.uncommitted_uris:
-            uris |= self._versions.uncommitted_uris - await self.list_needed_checkpoints()
-            self._versions.uncommitted_uris.clear()
         new_uris, self._released_uris = uris - self._released_uris, uris
-        return new_uris
+        return deferred.select_deletable_uris(new_uris) if was_pending else new_uris
 
     @run_on_own_loop
     async def list_needed_checkpoints(self) -> set[str]:
@@ -443,7 +443,7 @@ class LearnerClient(LoopOwner):
 
     @run_on_own_loop
     async def close(self) -> None:
-        """Stop reading samples and writing a snapshot. The next session takes over both."""
+        """Stop reading samples and writing a snapshot, and finish a pending checkpoint."""
         if self._buffer is not None:
             self._read_ahead.close()
             self._buffer.close()
@@ -520,7 +520,8 @@ class LearnerClient(LoopOwner):
         # A checkpoint may name files that the other ranks write before their calls.
         await self._wait_for_phase(StepPhase.FINISHED, self.step)
         has_disk_limit = self.settings.retention.disk_limit_mb is not None
-        state = await self._versions.order_checkpoint(state, has_disk_limit)
+        # A replayed version takes no space, and its checkpoint may be dropped.
+        state = await self._versions.order_checkpoint(state, has_disk_limit and base is not None)
         if base is None:
             allow_inexact = self.settings.allow_inexact_replay
             await self._versions.replay_version(self.epoch, weights, state, allow_inexact)

@@ -1,9 +1,19 @@
 """Writes and commits a checkpoint after its version is published, while training goes on."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable
 
-from rollex.learner.batches import CheckpointContent, check_checkpoint_type
+from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, check_checkpoint_type
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.commands import ReleaseCheckpoint
+from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
+
+logger = logging.getLogger(__name__)
+
+# For the ledger calls of a trainer that is exiting, which must not wait through an outage.
+_EXIT_TIMEOUT_S = 10.0
 
 
 async def call_checkpoint_function(function: Callable[[], CheckpointContent]) -> CheckpointContent:
@@ -12,11 +22,35 @@ async def call_checkpoint_function(function: Callable[[], CheckpointContent]) ->
     return content
 
 
+async def release_checkpoint(ledger: LedgerClient, checkpoint: object) -> None:
+    """Have `list_released_checkpoints` list an external checkpoint that will not be committed."""
+    if isinstance(checkpoint, ExternalCheckpoint):
+        try:
+            await ledger.submit(ReleaseCheckpoint(checkpoint.uri), timeout_s=_EXIT_TIMEOUT_S)
+        except RollexError as error:
+            logger.warning("checkpoint %s may never be released: %s", checkpoint.uri, error)
+
+
+@contextlib.asynccontextmanager
+async def release_when_fenced(ledger: LedgerClient, checkpoint: object) -> AsyncIterator[None]:
+    try:
+        yield
+    except RefusedError as error:
+        if error.reason is Reason.FENCED:
+            await release_checkpoint(ledger, checkpoint)
+        raise
+
+
 class DeferredCheckpoint:
     """At most one is pending, which bounds memory and commits checkpoints in order."""
 
-    def __init__(self) -> None:
+    def __init__(self, ledger: LedgerClient) -> None:
+        self._ledger = ledger
+        self._write_task: asyncio.Task[CheckpointContent] | None = None
         self._task: asyncio.Task[None] | None = None
+        # The URI of the last function's result, and those released since that function's start.
+        self._uri: str | None = None
+        self._released_uris: set[str] = set()
 
     @property
     def is_pending(self) -> bool:
@@ -29,10 +63,26 @@ class DeferredCheckpoint:
         commit: Callable[[CheckpointContent], Awaitable[None]],
     ) -> None:
         async def write_and_commit() -> None:
-            await commit(await call_checkpoint_function(function))
+            content = await write_task
+            if isinstance(content, ExternalCheckpoint):
+                if content.uri in self._released_uris:
+                    raise ConfigError(
+                        f"the checkpoint function returned {content.uri}, which was released for "
+                        "deletion while it ran; use a new URI, as create_checkpoint_path does"
+                    )
+                self._uri = content.uri
+            async with release_when_fenced(self._ledger, content):
+                await commit(content)
 
         assert self._task is None
+        self._uri, self._released_uris = None, set()
+        self._write_task = write_task = asyncio.create_task(call_checkpoint_function(function))
         self._task = asyncio.create_task(write_and_commit())
+
+    def select_deletable_uris(self, released_uris: set[str]) -> set[str]:
+        """A function may reuse a released URI, which must not be both deleted and committed."""
+        self._released_uris |= released_uris
+        return released_uris - {self._uri}
 
     def raise_error(self) -> None:
         """Raise, once, the exception of a checkpoint that has failed."""
@@ -46,8 +96,14 @@ class DeferredCheckpoint:
         self.raise_error()
 
     async def close(self) -> None:
-        """The function's thread runs to its end, but its result is not committed."""
+        """Commit a pending checkpoint: its thread cannot be stopped, and its file would leak."""
         task, self._task = self._task, None
-        if task is not None:
+        if task is None or self._write_task is None:
+            return
+        try:
+            await asyncio.wait([self._write_task])
+            await asyncio.wait_for(task, _EXIT_TIMEOUT_S)
+        except Exception as error:
+            logger.warning("checkpoint %s may not be committed: %r", self._uri or "data", error)
+        finally:
             task.cancel()
-            await asyncio.gather(task, return_exceptions=True)

@@ -9,7 +9,11 @@ from msgspec.structs import replace
 
 from rollex.environments.references import SpooledProblems
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
-from rollex.learner.deferred_checkpoints import DeferredCheckpoint, call_checkpoint_function
+from rollex.learner.deferred_checkpoints import (
+    DeferredCheckpoint,
+    call_checkpoint_function,
+    release_checkpoint,
+)
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
@@ -37,9 +41,7 @@ class VersionChain:
         # The base of the next delta, unless a new session has gone back to another version.
         self._held_weights: Weights | None = None
         self._last_inexact_version = 0
-        self.deferred_checkpoint = DeferredCheckpoint()
-        # Of the external checkpoints that came with an inexactly recomputed version.
-        self.uncommitted_uris: set[str] = set()
+        self.deferred_checkpoint = DeferredCheckpoint(ledger)
 
     @property
     def latest_version(self) -> int:
@@ -102,13 +104,13 @@ class VersionChain:
     async def is_checkpoint_due(self) -> bool:
         return await self._ledger.query(IsCheckpointDue(), wait_s=CELL_TIMEOUT_MS / 1000)
 
-    async def order_checkpoint(self, state: TrainerState, has_disk_limit: bool) -> TrainerState:
+    async def order_checkpoint(self, state: TrainerState, needs_space: bool) -> TrainerState:
         """Wait for the checkpoints that must be committed no later than `state`'s version."""
         self.deferred_checkpoint.raise_error()
         if state.checkpoint is not None:
             await self.deferred_checkpoint.wait_for_commit()
         is_unfinished = callable(state.checkpoint) or self.deferred_checkpoint.is_pending
-        if is_unfinished and has_disk_limit and await self.is_checkpoint_due():
+        if is_unfinished and needs_space and await self.is_checkpoint_due():
             await self.deferred_checkpoint.wait_for_commit()
             return await _write_checkpoint(state)
         return state
@@ -125,8 +127,7 @@ class VersionChain:
                 await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
         elif allow_inexact or weights.version <= self._last_inexact_version:
             logger.warning("%s; the replay goes on", self._describe_mismatch(weights))
-            if isinstance(state.checkpoint, ExternalCheckpoint):
-                self.uncommitted_uris.add(state.checkpoint.uri)
+            await release_checkpoint(self._ledger, state.checkpoint)
         else:
             raise RefusedError(
                 Reason.CONFLICT,

@@ -534,6 +534,17 @@ class AddCheckpoint(Command[None]):
     snapshot: StoredArtifact | None = None
 
 
+class ReleaseCheckpoint(Command[None]):
+    """Lists an external checkpoint that will not be committed as released, unless it is needed.
+
+    It has no epoch, so that the successor of a fenced learner deletes that learner's file.
+    """
+
+    role = Role.LEARNER
+
+    uri: str
+
+
 class ReportLearnerError(Command[None]):
     """Records why a rank has stopped. `epoch` is 0 if it had no session."""
 

@@ -6,7 +6,14 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from rollex import ExternalCheckpoint, Reason, RefusedError, TrainerState, connect_learner_sync
+from rollex import (
+    ConfigError,
+    ExternalCheckpoint,
+    Reason,
+    RefusedError,
+    TrainerState,
+    connect_learner_sync,
+)
 from rollex.admin.stalls import explain_stall
 from rollex.protocol.queries import GetRun, GetStatus
 from rollex.protocol.settings import RetentionSettings
@@ -92,6 +99,41 @@ async def test_checkpoint_of_a_fenced_learner_is_not_committed():
     assert await take_step(harness) == first_ids
 
 
+@pytest.mark.parametrize("is_deferred", [False, True])
+async def test_successor_gets_the_uncommitted_file_of_a_fenced_learner_as_released(is_deferred):
+    harness, content = await create_harness(), ExternalCheckpoint("fenced", bytes(32))
+    checkpoint, fenced = BlockedCheckpoint(content), harness.learner
+    await take_step(harness, checkpoint if is_deferred else None)
+    await harness.restart_learner()
+    checkpoint.may_finish.set()
+    with pytest.raises(RefusedError):
+        await fenced.wait_for_checkpoint()
+        await fenced.publish_version(replace(build_trainer_state(2), checkpoint=content))
+    assert await harness.learner.list_released_checkpoints() == {"fenced"}
+
+
+async def test_closing_client_commits_its_pending_checkpoint():
+    harness = await create_harness()
+    await take_step(harness, checkpoint := BlockedCheckpoint(b"first"))
+    closing = asyncio.create_task(harness.learner.close())
+    await asyncio.wait([closing], timeout=0.2)
+    checkpoint.may_finish.set()
+    await closing
+    assert await get_versions(harness) == (1, 1)
+
+
+async def test_reused_uri_that_is_released_during_its_write_is_not_committed():
+    harness = await create_harness()
+    first, second = (ExternalCheckpoint(uri, bytes(32)) for uri in ("first", "second"))
+    for checkpoint in (first, second, blocked := BlockedCheckpoint(first)):
+        await take_step(harness, checkpoint)
+    assert await harness.learner.list_released_checkpoints() == {"first"}
+    blocked.may_finish.set()
+    with pytest.raises(ConfigError, match="use a new URI"):
+        await harness.learner.wait_for_checkpoint()
+    assert await harness.learner.list_needed_checkpoints() == {"second"}
+
+
 @pytest.mark.parametrize(
     ("function", "error_type"), [(lambda: 1 / 0, ZeroDivisionError), (lambda: None, TypeError)]
 )
@@ -110,6 +152,16 @@ async def test_checkpoint_that_the_disk_limit_needs_commits_with_its_version(mon
     monkeypatch.setattr("rollex.exchange.disk_limit.disk_space.is_checkpoint_due", lambda *_: True)
     await take_step(harness, lambda: b"first")
     assert not harness.learner.is_checkpoint_pending and await get_versions(harness) == (1, 1)
+
+
+async def test_disk_limit_does_not_write_the_checkpoint_of_a_dropped_version(monkeypatch):
+    retention = RetentionSettings(disk_limit_mb=1000)
+    harness, calls = await create_harness(retention=retention, allow_inexact_replay=True), []
+    await take_step(harness)
+    await harness.restart_learner()
+    monkeypatch.setattr("rollex.exchange.disk_limit.disk_space.is_checkpoint_due", lambda *_: True)
+    await take_step(harness, lambda: calls.append(1) or b"dropped", weights_version=101)
+    assert not calls
 
 
 @pytest.mark.parametrize("rank_counts", [(1, 1), (2, 3), (3, 1)])

@@ -5,7 +5,7 @@ from itertools import chain
 
 from rollex.exchange.root.state import KeptCheckpoint, PinnedArtifact, RootState
 from rollex.exchange.uploads import Staging, StoreState, end_staging, pin_blobs
-from rollex.protocol.commands import EndStaging, RecordBackup
+from rollex.protocol.commands import EndStaging, RecordBackup, ReleaseCheckpoint
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
 
@@ -75,6 +75,12 @@ def record_checkpoint_uris(state: RootState) -> None:
     needed = dict.fromkeys(c.location for c in checkpoints if isinstance(c.location, str))
     released = [uri for uri in state.known_checkpoint_uris if uri not in needed]
     state.known_checkpoint_uris = [*released[-_MAX_RELEASED_CHECKPOINT_COUNT:], *needed]
+
+
+def release_checkpoint(state: RootState, command: ReleaseCheckpoint) -> None:
+    if command.uri not in state.known_checkpoint_uris:
+        state.known_checkpoint_uris.append(command.uri)
+        record_checkpoint_uris(state)
 
 
 def _merge_failed_backups(state: RootState, backup_id: int, running_ids: Container[int]) -> None:
