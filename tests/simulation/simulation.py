@@ -38,7 +38,11 @@ def use_small_pages() -> Iterator[None]:
 
 
 def run_seed(
-    seed: int, *, has_faulty_problems: bool = False, has_faulty_verifiers: bool = False
+    seed: int,
+    *,
+    has_faulty_problems: bool = False,
+    has_faulty_verifiers: bool = False,
+    has_healed_phase: bool = False,
 ) -> Counter[str]:
     """Return the counts of the paths that the run reached, or raise what it found."""
     world = World(seed)
@@ -65,10 +69,10 @@ def run_seed(
         world.start_process(injector.run())
         world.run_for(FAULT_DURATION)
         injector.heal_faults()
-        if has_faulty_problems:
+        if has_healed_phase:
             # Under faults, few accounts deliver enough for their failures to count.
             world.run_for(FAULT_DURATION)
-            world.has_faulty_problems = False
+        world.has_faulty_problems = False
         _check_reconnection(world, gateways, gateway_workers)
         _check_progress(cluster)
         _check_final_state(cluster)

@@ -23,7 +23,9 @@ def test_seeds_pass_and_reach_a_late_reveal_on_a_faulty_problem(monkeypatch):
         if seed >= MIN_SEED_COUNT and counts["takeover on a faulty problem"]:
             break
         try:
-            counts.update(run_seed(seed, has_faulty_problems=True))
+            # That phase delays the checks of liveness, so the first seeds omit it.
+            has_phase = seed >= MIN_SEED_COUNT
+            counts.update(run_seed(seed, has_faulty_problems=True, has_healed_phase=has_phase))
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise
