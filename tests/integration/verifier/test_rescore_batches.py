@@ -1,0 +1,61 @@
+"""A scorer's fault in a batch of rescores costs only the sample that causes it."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from rollex.execution.pool import PoolOptions, ProcessRunner
+from rollex.protocol.commands import Outcome
+from rollex.protocol.run import PluginSpec
+from rollex.protocol.samples import SampleState
+from rollex.verifier import service
+from tests.support.exchange import NO_AUDITS
+from tests.support.plugins import install_plugins
+from tests.support.volunteers import cancel_task, open_memory_cluster
+from tests.support.waiting import wait_until
+
+SAMPLE_COUNT = 12
+
+
+@pytest.mark.parametrize("fault", ["raise", "crash", "hang", "nan"])
+async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, monkeypatch):
+    install_plugins(tmp_path, monkeypatch)
+    batches, error_ids = [], set()
+    score_payloads, finish_check = ProcessRunner.score_payloads, service._Verifier._finish_check
+
+    async def score_with_fault(runner, jobs, payloads):
+        batches.append([job.sample_id for job in jobs])
+        problem = replace(jobs[0].problem, prompt=f"score {fault}")
+        jobs = [replace(j, problem=problem) if j.sample_id == faulty_id else j for j in jobs]
+        return await score_payloads(runner, jobs, payloads)
+
+    def record_verdict(verifier, verdict):
+        if verdict.outcome is Outcome.ERROR:
+            error_ids.add(verdict.sample_id)
+        finish_check(verifier, verdict)
+
+    async def start_runner(run):
+        environment = PluginSpec("faulty")
+        runner = await ProcessRunner.start(run.policy, environment, run.sampling, PoolOptions())
+        runner.batch_size = SAMPLE_COUNT
+        return runner
+
+    monkeypatch.setattr(ProcessRunner, "score_payloads", score_with_fault)
+    monkeypatch.setattr(service._Verifier, "_finish_check", record_verdict)
+    async with open_memory_cluster(verification=NO_AUDITS) as cluster:
+        volunteer = cluster.add_volunteer(slot_count=SAMPLE_COUNT)
+        await volunteer.submit_samples(SAMPLE_COUNT)
+        faulty_id = sorted(volunteer.acknowledged_ids)[SAMPLE_COUNT // 2]
+        # The runner has another environment than the run.
+        options = service.VerifierOptions(tests_scoring_cases=False)
+        verifier = asyncio.create_task(
+            service.run_verifier(options, cluster.ledger, cluster.stores, start_runner)
+        )
+        try:
+            counts = cluster.state.state_counts
+            await wait_until(lambda: error_ids and counts[SampleState.VERIFIED] >= SAMPLE_COUNT - 1)
+        finally:
+            await cancel_task(verifier)
+    assert any(faulty_id in batch[1:-1] for batch in batches)
+    assert error_ids == {faulty_id}
