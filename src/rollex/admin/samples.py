@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from rollex.admin.cells import check_cell_run, find_cell
-from rollex.admin.listing import get_run_view, list_machine_records
+from rollex.admin.listing import get_run_view, list_all, list_machine_records
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.cells import CellClients
@@ -23,7 +23,7 @@ from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.pages import REDUCED_SEED
 from rollex.protocol.payloads import Generation, decode_payload
-from rollex.protocol.queries import ReadSamples, RunView, WorkerSummary
+from rollex.protocol.queries import ListBans, ReadSamples, RunView, WorkerSummary
 from rollex.protocol.run import INITIAL_SET_NAME
 from rollex.protocol.samples import Sample
 from rollex.protocol.scores import SCORE_STATUSES, decode_components
@@ -118,6 +118,18 @@ async def fetch_problems(clients: Clients, view: RunView) -> StoredProblems:
     return await StoredProblems.fetch_all(clients.ledger, create_file_source(clients), view.run)
 
 
+async def _locate_evidence(cell: CellClients, sample: Sample) -> Sample:
+    """A record in a volume has lost its payload's location, which a ban for it still has."""
+    if sample.bundle_digest or not sample.payload_digest or not sample.state.is_terminal:
+        return sample
+    for ban in await list_all(cell.ledger, ListBans):
+        if ban.evidence and (found := ban.evidence.sample).payload_digest == sample.payload_digest:
+            return replace(
+                sample, bundle_digest=found.bundle_digest, payload_offset=found.payload_offset
+            )
+    return sample
+
+
 class SampleReporter:
     """Holds a run's problems and tokenizer. Construct it with `open`."""
 
@@ -153,7 +165,7 @@ class SampleReporter:
         await self.check_run()
         if sample is None:
             raise RefusedError(Reason.NOT_FOUND, f"there is no sample {sample_id}")
-        [report] = await self.report_samples(cell, [sample], {})
+        [report] = await self.report_samples(cell, [await _locate_evidence(cell, sample)], {})
         return report
 
     async def report_samples(

@@ -17,6 +17,7 @@ from rollex.cluster.config.schema import LEDGER_NODE_COUNT, load_config
 from rollex.cluster.config.writer import write_derived_config
 from rollex.cluster.trainer import connect_learner
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.ledger.client.samples import read_samples
 from rollex.protocol.commands import CreateInvite, EndStaging, Intake, RecordBackup
 from rollex.protocol.errors import Reason, RollexError
 from rollex.protocol.operations import AttachSession
@@ -91,9 +92,9 @@ async def test_backup_and_export_work_with_one_ledger_node_down(tmp_path):
         await train_steps(cluster.config_path, 3)
         await run_rollex("export", tmp_path / "before.jsonl", *flags)
         rows = msgspec.json.Decoder().decode_lines((tmp_path / "before.jsonl").read_bytes())
-        payload_digests = [bytes.fromhex(row["payload_digest"]) for row in rows]
+        samples = await read_samples(cluster.ledger, cluster.blobs, [r["sample_id"] for r in rows])
         async with asyncio.timeout(60):
-            while None not in await cluster.blobs.get_blobs(payload_digests):
+            while None not in await cluster.blobs.get_payloads(samples):
                 await asyncio.sleep(0.5)
         await cluster.stop_process("ledger-2")
 
@@ -102,7 +103,7 @@ async def test_backup_and_export_work_with_one_ledger_node_down(tmp_path):
         await run_rollex("backup", "create", backup, "--index=0", *flags)
 
         rows = msgspec.json.Decoder().decode_lines((tmp_path / "after.jsonl").read_bytes())
-        assert len(rows) == len(payload_digests)
+        assert len(rows) == len(samples)
         assert {row["token_ids"] is None for row in rows} == {False, True}
         cluster.start_process("ledger-2")
         with tarfile.open(backup) as archive:

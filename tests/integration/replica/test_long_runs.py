@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from rollex.admin.bans import trace_worker
 from rollex.admin.history import find_pages, read_page
+from rollex.admin.samples import SampleReporter
 from rollex.cluster.clients import Clients
 from rollex.exchange.blobs import BlobState
+from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.retention import volumes
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.samples import fetch_page, read_retained_payloads, read_samples
@@ -19,7 +21,8 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import AddBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import reduce_record
-from rollex.protocol.queries import GetCompaction, GetStatus
+from rollex.protocol.queries import GetCompaction, GetRun, GetStatus
+from rollex.protocol.records import BanCause
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import Harness, create_bundle
 from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
@@ -136,6 +139,29 @@ async def test_payloads_stay_exportable_if_their_bundles_span_pages(monkeypatch)
             await run.train_step()
         assert harness.state.retention.volumes
         assert await run.read_payloads() == list(run.payloads.values())
+
+
+async def test_evidence_that_was_consumed_is_shown_after_its_page_is_merged(monkeypatch):
+    monkeypatch.setattr(volumes, "MAX_VOLUME_PAGES", 1)
+    async with open_run(payload_limit_mb=0) as run:
+        harness, forger = run.harness, run.harness.add_volunteer()
+        leases = [forger.take_lease(), forger.take_lease()]
+        run.payloads = {lease.sample_id: b"payload %d" % lease.sample_id for lease in leases}
+        run.reveal_bundle(leases)
+        harness.verify_all()
+        _, sample = harness.consume()
+        worker = harness.state.workers[forger.worker_id]
+        ban_worker(harness.state, worker, BanCause.OVERCLAIMED_SCORE, "", replace(sample), None)
+        for _ in range(4):
+            await run.train_step()
+        assert harness.state.retention.volumes
+
+        async def read_payloads(_reporter, cell, samples, _workers):
+            return await read_retained_payloads(cell.ledger, cell.blobs, samples)
+
+        monkeypatch.setattr(SampleReporter, "report_samples", read_payloads)
+        reporter = SampleReporter(run.clients, harness.exchange.query(GetRun()), mock.Mock(), None)
+        assert await reporter.report_sample(sample.sample_id) == run.payloads[sample.sample_id]
 
 
 @pytest.mark.parametrize("payload_limit_mb", [0, 2000])

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from rollex.storage.page_cache import PageCacheReader
+from rollex.storage.page_cache import MAX_CACHED_READ_BYTES, PageCacheReader
 
 
 def test_cached_range_is_read_without_pythons_flag(
@@ -23,3 +23,8 @@ def test_cached_range_is_read_without_pythons_flag(
         assert buffer == b"\x002345\x00"
         assert not reader.read_into(file.fileno(), buffer, 8)
         assert not reader.read_into(-1, buffer, 0)
+        assert not reader.read_into(file.fileno(), buffer[:0], 0)
+        file.write(bytes(MAX_CACHED_READ_BYTES))
+        large = memoryview(bytearray(MAX_CACHED_READ_BYTES + 1))
+        assert reader.read_into(file.fileno(), large[1:], 0)
+        assert not reader.read_into(file.fileno(), large, 0)
