@@ -90,6 +90,11 @@ async def test_backup_and_export_work_with_one_ledger_node_down(tmp_path):
         flags, backup = ["--config", cluster.directory], tmp_path / "backup.tar"
         await start_worker(cluster, "laptop", "ana")
         await train_steps(cluster.config_path, 3)
+        # One bundle may exceed `payload_limit_mb`, but this step's payloads stay in any case.
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+            assert [batch async for batch in client.stream_batches()]
+            await client.publish_version(TrainerState(build_trainer_state(4).weights))
         await run_rollex("export", tmp_path / "before.jsonl", *flags)
         rows = msgspec.json.Decoder().decode_lines((tmp_path / "before.jsonl").read_bytes())
         samples = await read_samples(cluster.ledger, cluster.blobs, [r["sample_id"] for r in rows])

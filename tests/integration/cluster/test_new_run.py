@@ -244,5 +244,5 @@ async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkey
     with read_backup(tmp_path / "backup.tar") as ([snapshot], blobs):
         audits = Exchange.decode_snapshot(snapshot).state.cell.verification.audits
         assert sample.sample_id in audits
-        digests = {audit.sample.payload_digest for audit in audits.values()}
+        digests = {audit.sample.blob_digest for audit in audits.values()}
         assert digests <= {blob.digest for blob in blobs}
