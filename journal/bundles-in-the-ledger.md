@@ -39,7 +39,7 @@ The model gained reservations and renewals of audits during this work, which 0.6
 | | | Ticks | 16.9, 15.7 | 14.8, 11.7 | |
 
 **Bundles split more groups.** A bundle stays on disk until its last sample is released, and those 300 MB come off the 700 MB that may wait for the rest of their groups
-under the registry's `disk_limit_mb`. So 85% of the samples were sealed in split groups, against 75%, and in smaller parts. That is why seals became slower in the second step.
+under the registry's `disk_limit_mb`. So 85% of the samples were sealed in split groups, against 75%, and in smaller parts. That is why seals became slower in the second step. They have since got [a share of their own](payload-bundles.md#what-a-bundle-keeps).
 
 **Wrong guess.** I expected verdicts to halve once their loop was flat and made no call per sample. They did not change. A profile by line is flat: no line of Python has 3% of the time, and
 the costliest are those that first touch a sample, a worker or an account. Decoding and encoding are 15%.

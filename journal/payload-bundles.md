@@ -73,3 +73,18 @@ The frame parser stays. It is about 50 lines for a length prefix between authent
 | Repeated reveals would be stored for as long as honest samples | Only a lease's first reveal shares a bundle |
 | A bundle spans archive pages, and is retained again by its last release | A page was taken for deleted if the oldest retained blob was newer than it. It then got no merged blob, and lost its payloads early. The test is now whether retention has evicted past it |
 | Evidence and long audits | They keep their bundle, at most 512 KiB each, which the disk limit counts and may evict. Copying them out would need another command and a second location for readers |
+
+## Bundles and split groups
+
+Released payloads beyond their tenth shortened the wait of incomplete groups however empty the disk was, although audits and the open step pin most of those bundles.
+With 400 protocol-only workers, 500 samples/s, steps of 4 s, audits of 6 s and a limit of 400 MB, one run each on real processes:
+
+| Rule | `whole_group_share` | Token efficiency |
+|---|---|---|
+| One blob per payload | 0.56 | 0.888 |
+| The excess always counts | 0.46 | 0.895 |
+| It counts once less than half of the space is free (chosen) | 0.54 | 0.899 |
+
+Counting it only once less than a tenth of the limit is free let the bundles stop new leases in the unit test's history. Never counting it doubles the first part of a
+split group on a full disk, from 2 to 4.4 of 8, but costs 4 to 8% of the samples (the state machine's registry model at 1/40 of its size, with audits of 45 s).
+A limit that is too small for the bundles therefore still splits nearly every group: at 200 MB, `whole_group_share` was below 0.001.

@@ -8,6 +8,7 @@ from tests.support.exchange import Harness, check_invariants
 from tests.support.stores import create_sample
 
 TOKEN_COUNT, PAYLOAD_BYTES = 1000, 8000
+STEP_SAMPLE_COUNT = 16
 
 
 def reveal_leases(harness, pairs):
@@ -33,27 +34,42 @@ def test_bundle_is_pinned_until_a_checkpoint_covers_its_last_sample():
     check_invariants(harness.state)
 
 
-def test_members_of_incomplete_groups_do_not_fill_the_disk_with_their_bundles():
-    """Each step has one bundle, in which one sample's group never becomes complete."""
-    step_count, limit_bytes = 16, 800_000
+def train_with_incomplete_groups(disk_limit_mb, step_count):
+    """Each step has one bundle, in which one sample's group never becomes complete.
+
+    Yield each step's pinned bytes, and how many members of incomplete groups it seals.
+    """
     harness = Harness(
         group_size=2,
         max_lag=30,
-        min_batch_samples=step_count,
-        max_batch_samples=2 * step_count,
-        retention=RetentionSettings(disk_limit_mb=1),
+        min_batch_samples=STEP_SAMPLE_COUNT,
+        max_batch_samples=2 * STEP_SAMPLE_COUNT,
+        retention=RetentionSettings(disk_limit_mb=disk_limit_mb),
     )
     volunteer = harness.add_volunteer(slot_count=1024)
-    for _ in range(25):
-        withheld, *leases = [volunteer.take_lease() for _ in range(step_count + 2)]
+    for _ in range(step_count):
+        withheld, *leases = [volunteer.take_lease() for _ in range(STEP_SAMPLE_COUNT + 2)]
         assert withheld.task_id // 2 == leases[0].task_id // 2
         reveal_leases(harness, [(volunteer, lease) for lease in leases])
         harness.verify_all()
-        # The two shares, the bundle that exceeded them, and this step's bundle.
-        assert harness.state.blobs.pinned_bytes < limit_bytes / 4 + 2 * len(leases) * PAYLOAD_BYTES
-        assert len(harness.consume()) >= step_count
+        pinned_bytes, sealed_count = harness.state.blobs.pinned_bytes, len(harness.consume())
+        assert sealed_count >= STEP_SAMPLE_COUNT
+        yield pinned_bytes, sealed_count - STEP_SAMPLE_COUNT
         harness.publish()
         harness.advance_time()
+
+
+def test_members_of_incomplete_groups_do_not_fill_the_disk_with_their_bundles():
+    limit_bytes, bundle_bytes = 800_000, (STEP_SAMPLE_COUNT + 1) * PAYLOAD_BYTES
+    for pinned_bytes, _ in train_with_incomplete_groups(1, 25):
+        # The two shares, the bundle that exceeded them, and this step's bundle.
+        assert pinned_bytes < limit_bytes / 4 + 2 * bundle_bytes
+
+
+def test_bundles_split_no_group_while_half_of_the_space_is_free():
+    half_bytes, steps = 2_000_000, [*train_with_incomplete_groups(5, 16)]
+    index = next(index for index, (_, split_count) in enumerate(steps) if split_count)
+    assert 0.9 * half_bytes < steps[index][0] < 1.1 * half_bytes
 
 
 def test_old_page_keeps_only_the_locations_of_evidence():

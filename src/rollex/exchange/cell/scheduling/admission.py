@@ -2,6 +2,7 @@
 
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
 from rollex.exchange.cell.retention.disk_space import (
+    count_available_bytes,
     count_free_bytes,
     estimate_step_bytes,
     get_blob_limit_bytes,
@@ -37,9 +38,13 @@ def find_admission_block(state: CellState) -> WaitReason | None:
 def count_excess_waiting_samples(state: CellState) -> float:
     """Return how many samples of incomplete groups must be consumed now to save disk space."""
     waiting_count = state.state_counts[VERIFIED] - state.batches.complete_sample_count
-    limit_bytes = get_blob_limit_bytes(state.settings) * _WAITING_SHARE_OF_BLOBS
+    blob_limit_bytes = get_blob_limit_bytes(state.settings)
+    limit_bytes = blob_limit_bytes * _WAITING_SHARE_OF_BLOBS
     # They keep the released payloads of their bundles, which get an equal share of their own.
-    limit_bytes = max(0, limit_bytes - max(0, state.blobs.unused_bytes - limit_bytes))
+    # More is allowed while half of the space is free (journal/payload-bundles.md).
+    excess_bytes = state.blobs.unused_bytes - limit_bytes
+    if excess_bytes > 0 and count_available_bytes(state) < blob_limit_bytes / 2:
+        limit_bytes = max(0, limit_bytes - excess_bytes)
     return waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size)
 
 
