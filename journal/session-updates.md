@@ -90,6 +90,12 @@ as was one at full size, which gave 0.836 with 8% of the capacity waiting for se
 - A worker takes any `grant` as proof that its gateway reaches the ledger. So a gateway answers no heartbeat while its ledger calls are stalled.
 - A worker sizes its prefetch and its margins by a demand's round trip. It now measures only replies that carry leases or seeds.
 
+## Repeats through another gateway
+
+A process counted an acknowledgement as a delivery if the key had a lease there, and a `hello` could claim any sample that was still in memory. So one delivery counted once at each process, and again after each idle minute,
+in the draw for reopened tasks and in the mesh's ranking. Such a sample also allowed one upload that shared a bundle with honest payloads. Now the ledger marks repeats, and lists an acknowledged sample as lost.
+A held lease still allows one upload at each process. Giving every resumed lease a blob of its own would end that, but would undo the bundles' gain during a failover; that cost was not measured.
+
 ## A lease that exceeds a machine's memory
 
 It counted as a whole attempt, so three small machines closed a task that a larger one could run. Returning it with no count would let a task that fits nowhere stay admitted for ever.

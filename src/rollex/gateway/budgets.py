@@ -23,7 +23,6 @@ class MessageBudget:
     __slots__ = (
         "_credits",
         "_last_credited_id",
-        "_lease_count",
         "_uncommitted_ids",
         "last_spent_at",
     )
@@ -32,7 +31,6 @@ class MessageBudget:
         self.last_spent_at = time.monotonic()
         self._credits = _MAX_IDLE_CREDITS
         self._last_credited_id = 0
-        self._lease_count = 0
         self._uncommitted_ids: dict[int, bool] = {}
 
     @property
@@ -56,7 +54,6 @@ class MessageBudget:
         if new_ids := {sample_id for sample_id in sample_ids if sample_id > self._last_credited_id}:
             self._credits = min(self._credits + _CREDITS_PER_LEASE * len(new_ids), _MAX_CREDITS)
             self._last_credited_id = max(new_ids)
-            self._lease_count += len(new_ids)
             self._uncommitted_ids |= dict.fromkeys(new_ids, True)
             # Only this removes lost leases.
             while len(self._uncommitted_ids) > MAX_LEASES_PER_SESSION:
@@ -65,9 +62,3 @@ class MessageBudget:
     def take_first_commit(self, sample_id: int) -> bool:
         """Return whether the key has that lease, and has sent this process no commit for it."""
         return self._uncommitted_ids.pop(sample_id, False)
-
-    def take_lease(self) -> bool:
-        """Return whether an acknowledgement can be a new one, and not the repeat of another."""
-        has_lease = self._lease_count > 0
-        self._lease_count -= has_lease
-        return has_lease

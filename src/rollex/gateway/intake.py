@@ -29,6 +29,8 @@ from rollex.transport.batcher import Batcher
 
 OnResult: TypeAlias = Callable[[OperationResult], None]
 _PendingOperation: TypeAlias = tuple[Operation, OnResult]
+# The result of a reveal whose sample was already acknowledged. That of a first one is None.
+REPEAT = BundleResult({}, (0,))
 
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
 # one process and for all gateway processes together (journal/gateway-cpu.md).
@@ -162,7 +164,12 @@ class IntakeQueue:
             return
         for index, (_, payload, on_result, _) in enumerate(reveals):
             self._payload_bytes -= len(payload)
-            on_result(result.refusals.get(index) if isinstance(result, BundleResult) else result)
+            if not isinstance(result, BundleResult):
+                on_result(result)
+            else:
+                on_result(
+                    REPEAT if index in result.repeated_indexes else result.refusals.get(index)
+                )
 
     async def _submit_in_order(self, queued: list[_PendingOperation]) -> None:
         self._is_submitting_in_order = True

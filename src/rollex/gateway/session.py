@@ -114,9 +114,8 @@ async def serve_worker(
     )
 
     def count_delivery(token_count: int) -> None:
-        if channel.budget.take_lease():
-            member.token_count += token_count
-            demands.record_delivery(token_count)
+        member.token_count += token_count
+        demands.record_delivery(token_count)
         demands.retry_if_throttled()
 
     submissions = SubmissionHandler(

@@ -10,6 +10,7 @@ from nacl.signing import VerifyKey
 from rollex.gateway import metrics
 from rollex.gateway.channel import Channel
 from rollex.gateway.context import GatewayContext, send_refusal
+from rollex.gateway.intake import REPEAT, OnResult
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.run_watcher import check_run_id
 from rollex.ledger.client.samples import read_samples
@@ -41,13 +42,13 @@ class SubmissionHandler:
         channel: Channel,
         worker_id: int,
         key: VerifyKey,
-        on_acknowledged: Callable[[int], None],
+        on_delivery: Callable[[int], None],
     ) -> None:
         self._context = context
         self._channel = channel
         self._worker_id = worker_id
         self._key = key
-        self._on_acknowledged = on_acknowledged
+        self._on_delivery = on_delivery
         # Accepted commits that await their reveal, with which they are logged. Oldest first.
         # The flag is set if it was not the lease's first.
         self._commits: dict[int, tuple[Commit, bool]] = {}
@@ -144,17 +145,15 @@ class SubmissionHandler:
         self,
         commit: Commit,
         digest: bytes | None,
-        finish: Callable[[Refusal | None], None],
+        finish: OnResult,
         result: OperationResult,
     ) -> None:
         """Pass the outcome to `finish`, from the archive if the ledger no longer has the sample."""
 
         async def finish_from_archive() -> None:
-            finish(await self._check_archived_sample(commit, digest))
+            finish(await self._check_archived_sample(commit, digest) or REPEAT)
 
-        if not isinstance(result, Refusal):
-            finish(None)
-        elif result.reason is Reason.ARCHIVED:
+        if isinstance(result, Refusal) and result.reason is Reason.ARCHIVED:
             self._context.tasks.create_task(finish_from_archive())
         else:
             finish(result)
@@ -210,10 +209,10 @@ class SubmissionHandler:
         for waiter, sample in zip(waiters, samples, strict=True):
             waiter.set_result(sample if sample and sample.worker_id == worker_id else None)
 
-    def _finish_commit(self, commit: Commit, refusal: Refusal | None) -> None:
+    def _finish_commit(self, commit: Commit, result: OperationResult) -> None:
         self._pending.remove((commit.sample_id, False))
-        if refusal is not None:
-            self._refuse(commit.sample_id, refusal)
+        if isinstance(result, Refusal):
+            self._refuse(commit.sample_id, result)
         else:
             self._accept_commit(commit, is_retry=True)
 
@@ -224,16 +223,17 @@ class SubmissionHandler:
         self._channel.send_message(Committed(commit.sample_id))
 
     def _finish_reveal(
-        self, sample_id: int, token_count: int, started_at: float, refusal: Refusal | None
+        self, sample_id: int, token_count: int, started_at: float, result: OperationResult
     ) -> None:
         self._pending.remove((sample_id, True))
         self._commits.pop(sample_id, None)
-        if refusal is not None:
-            self._refuse(sample_id, refusal)
+        if isinstance(result, Refusal):
+            self._refuse(sample_id, result)
             return
         self._channel.send_message(Acknowledged(sample_id))
         metrics.ACKNOWLEDGEMENT_SECONDS.observe(time.monotonic() - started_at)
-        self._on_acknowledged(token_count)
+        if result is not REPEAT:
+            self._on_delivery(token_count)
 
     def _refuse(self, sample_id: int, refusal: Refusal) -> None:
         refusal.sample_id = sample_id

@@ -132,6 +132,8 @@ class BundleResult(Struct, tag=True, array_like=True, gc=False):
     """`refusals` is keyed by the index in `reveals`. Every other reveal is acknowledged."""
 
     refusals: dict[int, Refusal]
+    # Of the reveals whose samples were already acknowledged.
+    repeated_indexes: tuple[int, ...] = ()
 
 
 class ReleaseLeases(_Operation):

@@ -153,7 +153,7 @@ def _resume_lease(state: CellState, session: Session, sample_id: int) -> bool:
     sample = state.samples.get(sample_id)
     if sample is None or sample.worker_id != session.worker_id:
         return False
-    if sample.session_id or sample.payload_digest:
+    if sample.session_id:
         return True
     can_resume = (
         sample.state < ACKNOWLEDGED
