@@ -88,3 +88,8 @@ With 400 protocol-only workers, 500 samples/s, steps of 4 s, audits of 6 s and a
 Counting it only once less than a tenth of the limit is free let the bundles stop new leases in the unit test's history. Never counting it doubles the first part of a
 split group on a full disk, from 2 to 4.4 of 8, but costs 4 to 8% of the samples (the state machine's registry model at 1/40 of its size, with audits of 45 s).
 A limit that is too small for the bundles therefore still splits nearly every group: at 200 MB, `whole_group_share` was below 0.001.
+
+With audits of 25 s and 130 MB, the files reached 132 MB either way, and token efficiency was 0.09 with bundles and 0.18 without.
+
+**Merged payloads outside the limit.** With `max_unbundled_payloads = 200` and 600 MB, the files reached 909 MB in 90 s. The ledger evicted merged blobs within seconds, but their
+bulk receipts kept them for 300 s. It now revokes those receipts, and the peak was 519 MB.

@@ -227,7 +227,7 @@ class BlobTable(Struct, dict=True):
             if self.bundled_pages
             else limit
         )
-        limit = self._evict_bundles(max_bytes, cutoff_ms, limit)
+        limit = self._evict_bundles(max_bytes, cutoff_ms, limit, time_ms)
         return self._evict_payloads(max_bytes, cutoff_ms, limit) == 0
 
     def get_state(self, digest: bytes) -> BlobState:
@@ -270,7 +270,7 @@ class BlobTable(Struct, dict=True):
             if len(self._changes) > MAX_TRACKED_CHANGES:
                 self._changes = None
 
-    def _evict_bundles(self, max_bytes: int, cutoff_ms: int, limit: int) -> int:
+    def _evict_bundles(self, max_bytes: int, cutoff_ms: int, limit: int, time_ms: int) -> int:
         """Return what remains of `limit`, as `_evict_payloads` does."""
         while limit and self.bundled_pages:
             page_index, (digests, since_ms) = next(iter(self.bundled_pages.items()))
@@ -280,6 +280,8 @@ class BlobTable(Struct, dict=True):
             for digest in digests:
                 self.retained_bytes -= self.bundles.pop(digest)
                 self._record_change(digest, self.get_state(digest))
+            # Their bulk receipts would keep them on the disks, outside `disk_limit_mb`.
+            self.revoke_receipts(digests, time_ms)
             limit -= 1
         return limit
 
