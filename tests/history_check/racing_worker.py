@@ -10,9 +10,18 @@ import time
 import aiohttp
 from msgspec.msgpack import decode, encode
 from reservations import count_tokens, truncate_segments
-from worker import Submission, Worker
+from worker import Submission, Worker, cancel_tasks
 
 REPLY_TIMEOUT_S, POLL_INTERVAL_S, MAX_VERSION_WAIT_S = 45.0, 0.05, 2.0
+
+
+async def gather_or_cancel(*coroutines):
+    """After an error, no other coroutine may record a reveal under the next connection's run."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        cancel_tasks(tasks)
 
 
 class Connection:
@@ -110,17 +119,17 @@ class RacingWorker(Worker):
         plans = await self.race_reservations(connections, leases)
         for connection in connections:
             connection.variants = {}
-        await asyncio.gather(
+        await gather_or_cancel(
             *(self.race_commitments(connections, leases[key], plan) for key, plan in plans.items())
         )
         for sample_id in leases:
             self.submissions.pop(sample_id, None)
         await connections[0].socket.send_bytes(encode(["release", [*leases], False, ""]))
 
-    async def reserve_tokens(self, connection, requests, is_contradiction=False):
+    async def reserve_tokens(self, connection, requests):
         """Return the sample IDs whose segments in `requests` were reserved."""
         for sample_id, segments in requests.items():
-            fields = {"segments": segments, "is_contradiction": is_contradiction}
+            fields = {"segments": segments, "is_contradiction": False}
             self.record_worker_event("reservation", sample_id=sample_id, **fields)
         frame = self.encode_demand(reservations=requests.items())
         replies = await connection.send_request(frame, requests)
@@ -146,7 +155,7 @@ class RacingWorker(Worker):
             }
 
         for step in range(3):
-            reserved_ids = await asyncio.gather(
+            reserved_ids = await gather_or_cancel(
                 *(
                     self.reserve_tokens(connection, build_requests(step, side))
                     for side, connection in enumerate(connections)
@@ -179,6 +188,6 @@ class RacingWorker(Worker):
                     self.record_worker_event("racing_reveal", **fields)
                 await connection.send_request(submission.reveal, [sample_id])
 
-        await asyncio.gather(*map(submit_variant, connections, (0, 1)))
+        await gather_or_cancel(*map(submit_variant, connections, (0, 1)))
         if random.random() < 0.3:
-            await asyncio.gather(*map(submit_variant, connections, (1, 0)))
+            await gather_or_cancel(*map(submit_variant, connections, (1, 0)))

@@ -74,6 +74,13 @@ FINGERPRINT = blake3(
 ).digest()
 
 
+def cancel_tasks(tasks):
+    """A task may still fail on the closed connection, which is not worth a traceback."""
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda each: each.cancelled() or each.exception())
+
+
 class Submission:
     """`stage` is "generating", "commit", "committed" or "reveal"."""
 
@@ -221,8 +228,7 @@ class Worker:
             if errors[0] is not None:
                 raise errors[0]
         finally:
-            for task in tasks:
-                task.cancel()
+            cancel_tasks(tasks)
 
     async def handle_messages(self):
         while True:
