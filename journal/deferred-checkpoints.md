@@ -28,6 +28,24 @@ Some shared file systems lock only per machine. The deleter therefore renames th
 
 TRL saves from the live model, so it gets `checkpoint_every_steps` instead.
 
+## A checkpoint that really writes
+
+A trainer alternated 30 s steps without and with a checkpoint, on a local cluster with one worker. Its compute was sleeps of 2 ms, which need the GIL but no core, as with a GPU.
+It cloned 0.9 GB of tensors, and its function saved, synced and hashed them repeatedly for 20 s: 11 to 12 GB for each checkpoint. The machine was busy with other work.
+
+| Steps | Durations | Of which the copy |
+|---|---|---|
+| Without a checkpoint | 30.05, 30.16, 29.97, 29.94 s | |
+| With one | 31.19, 30.85, 30.89 s | 0.49 to 0.55 s |
+
+That is a step rate of 0.969, just outside the target of 3%. The copy grows with the state: at this speed, 20 GB would take 11 s. Reused buffers were not measured.
+An attempt with matrix products as the compute gave no figure, since steps without a checkpoint varied from 33 to 73 s.
+
+## Files that are complete but not committed
+
+At first, an exception or Ctrl-C cancelled the commit, while the thread wrote its file to the end. Nothing ever released that file.
+Closing the client now commits it. A checkpoint that will never be committed is reported to the ledger, which lists it as released for the next trainer.
+
 ## Replay without the comparison
 
 `run.allow_inexact_replay` is a run setting and not an argument of `open_session`, so that an operator can free a stuck run without changing the trainer, and the ledger can allow another number of ranks.

@@ -14,6 +14,9 @@ which erased the healthy ones before they could be backed up.
 | A file beside the credentials | A second copy of what `rollex.toml` says. Not built |
 | **Reread `rollex.toml`** | Every internal connection is made by `RpcClient`, which now asks for the current address of its node. The operator already copies that file |
 
+On two cells with TLS and about 3,000 acknowledgements a second, five of the six nodes were killed or paused and replaced in turn, three of them leaders. No other process restarted.
+Each new node was healthy after 9 to 15 s, and the longest gap in a gateway's acknowledgements was 1.5 s, read every 0.1 s.
+
 Only ledger addresses are reread. A process without TLS ignores a file that leaves loopback.
 
 ## Abandoning a cell
