@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 import msgspec
 from aiohttp import WSMessage, WSMsgType, web
 
-from rollex.gateway.budgets import BYTES_PER_CREDIT, MessageBudget
+from rollex.gateway.budgets import BYTES_PER_UNIT, MessageBudget
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_BYTES_BEFORE_WELCOME, MAX_MESSAGE_BYTES
 from rollex.protocol.messages import GatewayMessage, WorkerMessage, decode_worker_message
@@ -176,14 +176,14 @@ class Channel:
 
     async def _receive_frame(self) -> WSMessage:
         if self.budget.is_exhausted:
-            await self.budget.wait_for_credit()
+            await self.budget.wait_for_refill()
         frame = await self.socket.receive()
         byte_count = len(frame.data) if frame.type is WSMsgType.BINARY else 0
         self.charge_frame(byte_count)
         return frame
 
     def charge_frame(self, byte_count: int) -> None:
-        self.budget.spend_credits(1 + byte_count / BYTES_PER_CREDIT)
+        self.budget.spend_units(1 + byte_count / BYTES_PER_UNIT)
         self.last_received_at = self.budget.last_spent_at
 
 

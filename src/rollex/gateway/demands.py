@@ -358,7 +358,7 @@ class DemandTracker:
         demand = self._demand
         if new_ids := [x.sample_id for x in leases if x.sample_id > demand.last_sample_id]:
             demand.count, demand.last_sample_id = max(0, demand.count - len(new_ids)), max(new_ids)
-            self._channel.budget.credit_leases(new_ids)
+            self._channel.budget.add_lease_units(new_ids)
             self.meter.record_grant(len(new_ids))
         for lease in leases:
             self._cache.add_lease(lease, self.meter.held_count)

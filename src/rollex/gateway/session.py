@@ -7,7 +7,7 @@ from functools import partial
 
 from nacl.signing import VerifyKey
 
-from rollex.gateway.budgets import SAMPLE_IDS_PER_CREDIT
+from rollex.gateway.budgets import SAMPLE_IDS_PER_UNIT
 from rollex.gateway.channel import Channel
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.credit import CreditRecipient
@@ -86,17 +86,17 @@ async def attach_worker(
         applicant = Applicant(hello.public_key, operation.invite_id, source)
         await context.screening.check_applicant(applicant)
         budget = channel.budget = context.budgets.setdefault(hello.public_key, channel.budget)
-        await budget.wait_for_credit()
+        await budget.wait_for_refill()
         if channel.is_closed:
             raise RefusedError(Reason.UNAVAILABLE, "the connection is closed")
-        budget.spend_credits(1 + len(hello.held_sample_ids) / SAMPLE_IDS_PER_CREDIT)
+        budget.spend_units(1 + len(hello.held_sample_ids) / SAMPLE_IDS_PER_UNIT)
         welcome = await _apply_operation(context, operation)
     finally:
         pings.cancel()
         await asyncio.wait([pings])
     if not isinstance(welcome, Welcome):
         raise TypeError(f"the ledger answered AttachSession with {welcome}")
-    budget.credit_leases({*hello.held_sample_ids} - {*welcome.lost_sample_ids})
+    budget.add_lease_units({*hello.held_sample_ids} - {*welcome.lost_sample_ids})
     welcome.download_token = context.create_download_token(welcome.worker_id)
     channel.remove_read_limit()
     channel.send_message(welcome)
@@ -131,15 +131,15 @@ async def serve_worker(
                 submissions.handle_request(message)
             case Demand():
                 if message.reservations:
-                    cost = message.count_segments() / SAMPLE_IDS_PER_CREDIT
-                    channel.budget.spend_credits(cost)
+                    cost = message.count_segments() / SAMPLE_IDS_PER_UNIT
+                    channel.budget.spend_units(cost)
                 demands.update_demand(message)
                 if channel.last_received_at >= recipient.due_at and intake.is_ledger_reachable:
                     context.credit_reporter.queue_report(recipient)
             case Ping():
                 channel.send_message(Pong(intake.is_ledger_reachable))
             case Release():
-                channel.budget.spend_credits(len(message.sample_ids) / SAMPLE_IDS_PER_CREDIT)
+                channel.budget.spend_units(len(message.sample_ids) / SAMPLE_IDS_PER_UNIT)
                 intake.check_capacity()
                 release = ReleaseLeases(worker_id, session_id, message)
                 intake.submit_operation(release, lambda _: demands.retry_if_throttled())

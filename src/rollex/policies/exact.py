@@ -37,7 +37,7 @@ def compare_exactly(
         return _MATCH
     return Comparison(
         Agreement.MISMATCH,
-        f"position {position}: reported {_describe_position(reported, position)}, "
+        f"position {position}: claimed {_describe_position(reported, position)}, "
         f"expected {_describe_position(expected, position)}",
     )
 

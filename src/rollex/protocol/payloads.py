@@ -183,7 +183,7 @@ def decode_accepted_payload(data: bytes) -> Payload:
     return Payload(generation, encoded.score, True, encoded.format)
 
 
-def decode_claim(data: bytes) -> tuple[float | None, bool]:
+def decode_reported_score(data: bytes) -> tuple[float | None, bool]:
     """Return only `score` and `is_score_reproducible` of an accepted payload."""
     score = decode_message(_decoder, data).score
     return (score[0], False) if isinstance(score, tuple) else (score, True)

@@ -20,7 +20,7 @@ MIN_TOKEN_COUNT = 8
 # With less, a prefix and its prompt cost over half as much as a whole audit.
 _MIN_EXCESS_TOKENS = 64
 # In multiples of the last addition.
-_MAX_CREDIT = 16
+_MAX_BUDGET_FACTOR = 16
 _MAX_SAMPLE_BALANCE = 256
 _SMOOTHING = 1 / 32
 _CHARACTERS_PER_TOKEN = 4
@@ -32,7 +32,7 @@ class PrefixBudget:
     def __init__(self, problems: Sequence[Problem], random: Random) -> None:
         self._problems = problems
         self._random = random
-        self._credit_s = 0.0
+        self._budget_s = 0.0
         self._open_count = 0
         self._last_duration_s: float | None = None
         self._has_backlog = False
@@ -54,14 +54,14 @@ class PrefixBudget:
 
     def record_spare_time(self, duration_s: float) -> None:
         added_s = TIME_RATIO * duration_s
-        if self._credit_s < _MAX_CREDIT * added_s:
-            self._credit_s += added_s
+        if self._budget_s < _MAX_BUDGET_FACTOR * added_s:
+            self._budget_s += added_s
 
     @property
     def is_audit_due(self) -> bool:
-        reserved_s = self._open_count * (self._last_duration_s or self._credit_s)
+        reserved_s = self._open_count * (self._last_duration_s or self._budget_s)
         return (
-            self._credit_s > max(reserved_s, 0)
+            self._budget_s > max(reserved_s, 0)
             and not self._has_backlog
             and self._sample_balance > 0
             and self._mean_excess_tokens > _MIN_EXCESS_TOKENS
@@ -75,5 +75,5 @@ class PrefixBudget:
 
     def end_audit(self, duration_s: float) -> None:
         self._open_count -= 1
-        self._credit_s -= duration_s
+        self._budget_s -= duration_s
         self._last_duration_s = duration_s

@@ -1,4 +1,4 @@
-"""Runs rescores. A score that contradicts its claim must repeat after a self-test."""
+"""Runs rescores. A score that contradicts its worker's must repeat after a self-test."""
 
 import time
 from functools import partial
@@ -10,7 +10,7 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.samples import read_samples
 from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
 from rollex.protocol.limits import SCORE_TOLERANCE
-from rollex.protocol.payloads import decode_claim
+from rollex.protocol.payloads import decode_reported_score
 from rollex.protocol.samples import Sample
 from rollex.verifier.leases import Leases
 from rollex.verifier.self_test import ErrorTest, SelfTest
@@ -65,16 +65,16 @@ class Rescorer:
     async def _confirm_scores(
         self, samples: list[Sample], payloads: list[bytes], verdicts: list[Verdict]
     ) -> list[Verdict]:
-        disputed_indexes, has_unclaimed_score = [], False
+        disputed_indexes, has_unreported_score = [], False
         for index, verdict in enumerate(verdicts):
             is_scored = verdict.outcome in (Outcome.PASS, Outcome.FAIL)
             if not is_scored or verdict.certainty is Certainty.SUBJECTIVE:
                 continue
-            if (claim := decode_claim(payloads[index])[0]) is None:
-                has_unclaimed_score = True
-            elif abs(claim - verdict.reward) > SCORE_TOLERANCE:
+            if (reported_score := decode_reported_score(payloads[index])[0]) is None:
+                has_unreported_score = True
+            elif abs(reported_score - verdict.reward) > SCORE_TOLERANCE:
                 disputed_indexes.append(index)
-        if disputed_indexes or has_unclaimed_score:
+        if disputed_indexes or has_unreported_score:
             can_ban = any(verdict.outcome is Outcome.FAIL for verdict in verdicts)
             await self._self_test.check_scorer(is_disputed=bool(disputed_indexes), can_ban=can_ban)
         indexes = [i for i in disputed_indexes if verdicts[i].certainty is Certainty.REPRODUCIBLE]

@@ -56,7 +56,7 @@ class SelfTest:
             raise RefusedError(Reason.SELF_TEST_FAILED, str(error)) from error
 
     async def check_scorer(self, *, is_disputed: bool, can_ban: bool) -> None:
-        """Raise `MachineFaultError` unless a score that no claim confirms is reliable.
+        """Raise `MachineFaultError` unless a score that no worker confirms is reliable.
 
         The fingerprint costs 50 times as much as the cases, and any worker can cause a dispute.
         """

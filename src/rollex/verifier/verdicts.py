@@ -10,7 +10,7 @@ from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
-from rollex.protocol.payloads import decode_accepted_payload, decode_claim
+from rollex.protocol.payloads import decode_accepted_payload, decode_reported_score
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 from rollex.protocol.scores import encode_components
@@ -150,10 +150,10 @@ def _create_score_verdict(sample: Sample, payload: bytes, score: Score | Failure
         verdict.certainty = Certainty.VARIABLE
     # Workers have only the environment of the signed description.
     elif not sample.encoded_environment:
-        claim, is_reproducible = decode_claim(payload)
-        if claim is not None and is_reproducible and claim - score.value > SCORE_TOLERANCE:
+        reported, is_reproducible = decode_reported_score(payload)
+        if reported is not None and is_reproducible and reported - score.value > SCORE_TOLERANCE:
             verdict.outcome, verdict.evidence = Outcome.FAIL, sample
-            verdict.detail = f"the claimed score is {claim}; the true score is {score.value}"
+            verdict.detail = f"the claimed score is {reported}; the true score is {score.value}"
     return verdict
 
 

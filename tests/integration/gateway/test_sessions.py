@@ -170,7 +170,7 @@ async def test_flood_and_slow_uploads_cost_only_their_sender(run):
         assert (await honest.submit(lease))[0] == "acknowledged"
 
     # A slow machine only makes this take longer.
-    for _ in range(round(budgets._MAX_IDLE_CREDITS + 3 * budgets._CREDITS_PER_SECOND)):
+    for _ in range(round(budgets._MAX_IDLE_UNITS + 3 * budgets._UNITS_PER_SECOND)):
         await flooder.receive("pong")
     assert time.monotonic() - started_at > 2.5
 

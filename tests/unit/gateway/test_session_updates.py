@@ -233,7 +233,7 @@ class RefusingLedger:
         self.reasons, self.time_ms, self.served_ids = reasons, 0, set()
         self.updater, self.channel = HarnessUpdater(self), NonCallableMock(is_closed=False)
         self.channel.send_message = lambda _: None
-        self.channel.budget.credit_leases = lambda _: None
+        self.channel.budget.add_lease_units = lambda _: None
         self.trackers = [
             HarnessTracker(0, key, self.channel, self.updater, WaitingLists(), None)
             for key in reasons

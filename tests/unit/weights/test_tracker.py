@@ -72,7 +72,7 @@ async def gateway():
     await gateway.tracker.close()
 
 
-async def test_delivered_tokens_outrank_claimed_slots(gateway):
+async def test_delivered_tokens_outrank_reported_slots(gateway):
     idle, boaster = gateway.add_member(), gateway.add_member(slot_count=1024)
     laptop, server = (gateway.add_member(token_count=count) for count in (1000, 3000))
     await gateway.publish_versions()
@@ -157,7 +157,7 @@ async def test_worker_keeps_its_value_while_its_weights_are_stale(gateway):
     assert server.value > 10 * idle.value
 
 
-async def test_claimed_slots_count_once_and_only_after_probation(gateway):
+async def test_reported_slots_count_once_and_only_after_probation(gateway):
     laptop = gateway.add_member(token_count=1000)
     await gateway.publish_versions()
     values = []
