@@ -19,6 +19,7 @@ from rollex.protocol.manifests import Manifest
 from rollex.protocol.records import RunDescription
 from rollex.protocol.signing import SignedDocument, open_document, sign_challenge
 from rollex.worker.channel import CHECK_INTERVAL_S, OUTAGE_PING_INTERVAL_S, PING_INTERVAL_S
+from rollex.worker.gateways import GatewayTimeouts
 from rollex.worker.handshake import convert_refusal
 from rollex.worker.link import create_ssl_context
 from rollex.worker.submission import Submission
@@ -94,6 +95,7 @@ class ProtocolSession(ABC):
         # When the unanswered `Hello` or `Demand` was sent, and the unanswered `Ping`.
         self._demanded_at = self._pinged_at = math.inf
         self._ping_due_at = 0.0
+        self._timeouts = GatewayTimeouts()
 
     @abstractmethod
     def list_lease_ids(self) -> list[int]:
@@ -149,22 +151,25 @@ class ProtocolSession(ABC):
         sent_at = min([self._demanded_at, *(each.sent_at for each in self.requests.values())])
         if sent_at == math.inf or self.is_stopped:
             return False
+        factor = self._timeouts.get_ping_factor(now)
         if now > self._pinged_at + SILENCE_TIMEOUT_S:
             self._reconnect()
         elif (
             (self.is_attached or self._demanded_at < now)
             and self._pinged_at == math.inf
-            and now > max(sent_at + CHECK_INTERVAL_S, self._ping_due_at)
+            and now > max(sent_at + factor * CHECK_INTERVAL_S, self._ping_due_at)
         ):
-            self._pinged_at, self._ping_due_at = now, now + PING_INTERVAL_S
+            self._pinged_at, self._ping_due_at = now, now + factor * PING_INTERVAL_S
             self.send_message(messages.Ping())
         return True
 
     def _handle_frame(self, frame: bytes) -> None:
         if self.is_stopped:
             return
-        self._pinged_at = math.inf
+        pinged_at, self._pinged_at = self._pinged_at, math.inf
         message = messages.decode_gateway_message(frame)
+        if isinstance(message, messages.Pong) and pinged_at < (now := time.monotonic()):
+            self._timeouts.record_pong_delay(now, now - pinged_at)
         if isinstance(message, messages.Grant):
             self._demanded_at = math.inf
             if message.leases:
@@ -184,7 +189,9 @@ class ProtocolSession(ABC):
             case messages.Acknowledged(sample_id=sample_id) if sample_id in self.requests:
                 self.handle_result(self.requests.pop(sample_id).submission, None)
             case messages.Pong(is_ledger_reachable=False):
-                self._ping_due_at = time.monotonic() + OUTAGE_PING_INTERVAL_S
+                self._ping_due_at = max(
+                    self._ping_due_at, time.monotonic() + OUTAGE_PING_INTERVAL_S
+                )
             case messages.Pong():
                 self._resend_requests(time.monotonic() - RESEND_TIMEOUT_S)
             case messages.Challenge():
