@@ -18,6 +18,10 @@ from rollex.transport.read_limit import ReadLimit
 
 # A worker that leaves this much unread is disconnected.
 _MAX_UNSENT_BYTES = 1024 * 1024
+# Empty fragments never form a message, which the budget would charge. So a connection may send
+# only this much beyond its messages, each with an eighth and an overhead for headers.
+_MAX_UNCHARGED_BYTES = 4 * MAX_MESSAGE_BYTES
+_FRAME_OVERHEAD_BYTES = 256
 # After this, a closed connection's unsent bytes are dropped.
 _CLOSE_TIMEOUT_S = 1.0
 # Bounds the time for which one flush holds the event loop.
@@ -83,6 +87,7 @@ class Channel:
         self._transport = request.transport
         self._writer = writer
         self._read_limit: ReadLimit | None = None
+        self._framing_limit: ReadLimit | None = None
         # The headers and bodies of the frames that wait for the next flush.
         self._buffers: list[bytes] = []
         self._is_flushed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -124,6 +129,8 @@ class Channel:
 
         Return which. Binary frames within the budget wake no task (journal/gateway-cpu.md).
         """
+        if self._transport is not None and not self._transport.is_closing():
+            self._framing_limit = ReadLimit(self._transport, _MAX_UNCHARGED_BYTES)
         while self._transport is not None and not self._transport.is_closing():
             if await _Dispatcher(self, self._transport, handle_message).run():
                 return True
@@ -185,6 +192,9 @@ class Channel:
     def charge_frame(self, byte_count: int) -> None:
         self.budget.spend_units(1 + byte_count / BYTES_PER_UNIT)
         self.last_received_at = self.budget.last_spent_at
+        if self._framing_limit is not None:
+            wire_bytes = byte_count + byte_count // 8 + _FRAME_OVERHEAD_BYTES
+            self._framing_limit.extend(wire_bytes, _MAX_UNCHARGED_BYTES)
 
 
 class _Dispatcher(ForwardingProtocol):

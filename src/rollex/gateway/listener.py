@@ -48,14 +48,15 @@ _ANONYMOUS_CONNECTIONS = web.AppKey("anonymous_connections", AnonymousConnection
 _Turn = tuple[str, socket.socket | AnonymousConnection]
 
 
-def mark_authenticated(request: web.Request) -> None:
-    """Read the connection of `request` without limits from now on."""
+def mark_authenticated(request: web.Request) -> bool:
+    """Read the connection of `request` without limits. Return whether it was anonymous."""
     if anonymous := _find_anonymous_connection(request):
         anonymous.remove_limit()
         # Keeps a router's mapping of an idle connection, and ends one whose client has vanished.
         with contextlib.suppress(AttributeError, OSError):
             connection = request.get_extra_info("socket")
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, TCP_KEEPALIVE_S)
+    return anonymous is not None
 
 
 def _find_anonymous_connection(request: web.Request) -> AnonymousConnection | None:

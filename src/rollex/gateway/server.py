@@ -21,6 +21,7 @@ from rollex.gateway.channel import Channel, FrameWriter
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.credit import CreditReporter
 from rollex.gateway.demands import WaitingLists
+from rollex.gateway.download_connections import DownloadConnections
 from rollex.gateway.fair_queue import compute_source
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import IsolationMonitor
@@ -55,6 +56,8 @@ from rollex.protocol.operations import DetachSession, OperationResult
 from rollex.protocol.queries import RunView
 from rollex.weights.swarm.http_source import PATH_PREFIX
 from rollex.weights.swarm.member import Member
+from rollex.weights.swarm.server import get_token
+from rollex.weights.swarm.tokens import parse_worker_id
 
 logger = logging.getLogger(__name__)
 
@@ -116,6 +119,7 @@ class _Gateway:
         self._session_updater = SessionUpdater(self._intake)
         self._waiting_lists = WaitingLists()
         self._credit_reporter = CreditReporter(ledger, host_cell.ledger)
+        self._download_connections = DownloadConnections()
         self._frame_writer = FrameWriter()
         get_chunks = partial(
             host_cell.blobs.get_blobs,
@@ -139,7 +143,7 @@ class _Gateway:
         app.router.add_get(r"/v{version:\d{1,9}}/session", self._refuse_protocol_version)
         app.add_routes(self._isolation.create_routes())
         app.add_routes(self._weights.create_routes())
-        app.on_response_prepare.append(_authenticate_download)
+        app.on_response_prepare.append(self._authenticate_download)
         options = self._options
         async with (
             serve_with_accept_queue(
@@ -329,6 +333,7 @@ class _Gateway:
     async def _close_idle_connections(self) -> None:
         while True:
             await asyncio.sleep(_IDLE_TIMEOUT_S / 10)
+            self._download_connections.prune_connections(self._weights.banned_worker_ids)
             cutoff = time.monotonic() - _IDLE_TIMEOUT_S
             for channel in (*self._unauthenticated, *self._attached):
                 if channel.last_received_at < cutoff:
@@ -340,11 +345,16 @@ class _Gateway:
                     if budget.last_spent_at >= cutoff
                 }
 
-
-async def _authenticate_download(request: web.Request, response: web.StreamResponse) -> None:
-    """Only a request with a valid download token gets this status on these paths."""
-    if response.status == web.HTTPOk.status_code and request.path.startswith(PATH_PREFIX):
-        mark_authenticated(request)
+    async def _authenticate_download(
+        self, request: web.Request, response: web.StreamResponse
+    ) -> None:
+        """Only a request with a valid download token gets this status on these paths."""
+        is_download = response.status == web.HTTPOk.status_code and request.path.startswith(
+            PATH_PREFIX
+        )
+        if is_download and mark_authenticated(request):
+            worker_id = parse_worker_id(get_token(request))
+            self._download_connections.add_connection(worker_id, request.protocol)
 
 
 def _refuse_excess_worker(channel: Channel) -> None:

@@ -155,3 +155,18 @@ async def test_only_anonymous_connections_have_the_short_idle_timeout(monkeypatc
             download_writer.write(download)
             assert b" 200 OK" in await download_reader.readuntil(b"\r\n\r\n")
             await exchange_message(socket, Ping(), Pong)
+
+
+async def test_worker_keeps_only_its_newest_download_connections(monkeypatch):
+    monkeypatch.setattr(weights, "verify_token", lambda *_: None)
+    monkeypatch.setattr("rollex.gateway.download_connections.MAX_CONNECTIONS_PER_WORKER", 1)
+    request = encode_request(f"{PATH_PREFIX}/{'0' * 64}/access", create_token(bytes(32), 1, b""))
+    async with (
+        open_memory_cluster() as cluster,
+        open_connection(cluster) as (old_reader, old_writer),
+        open_connection(cluster) as (new_reader, new_writer),
+    ):
+        for reader, writer in ((old_reader, old_writer), *[(new_reader, new_writer)] * 3):
+            writer.write(request)
+            await read_responses(reader, 1)
+        assert await asyncio.wait_for(old_reader.read(), WAIT_TIMEOUT_S) == b""

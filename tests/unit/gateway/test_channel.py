@@ -186,3 +186,22 @@ async def test_dispatch_error_is_raised_and_leaves_no_reference_cycle():
     finally:
         gc.enable()
     assert reasons == [Reason.MALFORMED]
+
+
+@pytest.mark.parametrize("prefix", [b"", b"\x89\x80" + bytes(4)], ids=["first", "after_ping"])
+async def test_endless_empty_fragments_close_the_connection(prefix):
+    async def dispatch(request):
+        channel = Channel(request, FrameWriter())
+        await channel.accept_upgrade(request)
+        channel.remove_read_limit()
+        await channel.dispatch_messages(lambda _: False)
+        return channel.socket
+
+    async with connect_to_handler(dispatch) as socket:
+        first_fragment, empty_fragment = b"\x02\x80" + bytes(4), b"\x00\x80" + bytes(4)
+        socket._writer.transport.write(prefix + first_fragment + empty_fragment * 10**6)
+        with contextlib.suppress(ConnectionError):
+            async with asyncio.timeout(60):
+                assert [
+                    each async for each in socket if each.type is aiohttp.WSMsgType.BINARY
+                ] == []

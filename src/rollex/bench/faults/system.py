@@ -29,7 +29,7 @@ START_TIMEOUT_S = 120.0
 FINISH_TIMEOUT_S = 300.0
 _POLL_INTERVAL_S = 0.5
 # Each gateway process adds writes and commands, so there are no more than the fleet needs.
-MACHINES_PER_GATEWAY_PROCESS = 3500
+MACHINES_PER_GATEWAY_PROCESS = 1500
 
 
 def build_config_overrides(workload: Workload) -> dict[str, Any]:

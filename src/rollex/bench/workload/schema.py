@@ -50,7 +50,7 @@ class EnvironmentTable(Table, frozen=True, kw_only=True):
     fsync_ms: Quantity = 0.0
     # A `cluster` always has TLS.
     tls: bool = False
-    # None: one for every 3,500 of its machines, and at most one per core.
+    # None: one for every 1,500 of its machines, and at most one per core.
     gateway_process_count: PositiveCount | None = None
     weight_egress_mbit_s: PositiveQuantity
     verifier_slots: PositiveCount

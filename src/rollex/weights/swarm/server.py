@@ -90,7 +90,7 @@ class ChunkServer:
         self, request: web.Request, check_token: Callable[[str, bytes], Awaitable[None]]
     ) -> tuple[int, bytes]:
         """Return the worker ID and the index digest of a request whose token is valid."""
-        token = _get_token(request)
+        token = get_token(request)
         index_digest = bytes.fromhex(request.match_info["digest"])
         try:
             worker_id = parse_worker_id(token)
@@ -165,7 +165,7 @@ class ChunkServer:
         while True:
             await asyncio.sleep(TOKEN_CHECK_INTERVAL_S)
             try:
-                await self._check_token(_get_token(request), index_digest)
+                await self._check_token(get_token(request), index_digest)
             except RefusedError:
                 break
             except RollexError as error:
@@ -174,5 +174,5 @@ class ChunkServer:
             request.transport.abort()
 
 
-def _get_token(request: web.Request) -> str:
+def get_token(request: web.Request) -> str:
     return request.headers.get("Authorization", "").removeprefix("Bearer ")
