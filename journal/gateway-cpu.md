@@ -101,7 +101,7 @@ Each row is one run.
 | Download connections stay open for 27 minutes, not 45 s: the handshakes' share of the profile | 15 to 25% | Under 1% | Yes |
 | Binary frames are handled in the socket's callback, not by the connection's task; paired, cores | 0.478; 0.483 in an earlier pair, which handshakes dominated | 0.447; 0.500 under `perf` | Yes, on weak evidence |
 | Credit queries in batches: the leader's queries a second, with 3,000 workers | 134 | Not counted; at most one a second per gateway process is for credit | Yes |
-| 5,000 workers in a process, not 2,500: µs a sample | 1,530 | 1,310, with 12% of handshakes left over from the start | Yes: the driver now plans 3,500 |
+| 5,000 workers in a process, not 2,500: µs a sample | 1,530 | 1,310, with 12% of handshakes left over from the start | No, see below |
 | The event loop polls every 8 ms; paired, cores | 0.406 | 0.363, but the cluster's acknowledgement p50 rose from 27 to 60 ms | No |
 
 - **Handshakes.** The operator's egress covers only some workers in each step. One that got no grant lost its idle connection, and opened another in the burst after the
@@ -116,3 +116,14 @@ Each row is one run.
 
 Over half of the time is the interpreter, in about 960 calls per sample, of which no function has more than 3%. The same code takes 230 µs a sample under `saturate`:
 77 for the signature, 25 in the kernel and 12 for hashes. So 150 would need a faster Ed25519 or fewer checks, and every signature is still checked.
+
+### At 40,000 workers, the gain did not hold
+
+On a quiet 32-core EPYC machine that also ran the fleet, 12 processes of 3,333 workers took 1,560 µs a sample, against an aim of 700, and 0.6.0's 1,620 at 3,000 workers without TLS.
+Under `saturate` they took 362, against about 330 for 0.6.0, which had another load generator. I had expected a quiet machine to halve the figures above. It was 60% busy, and nothing was cheaper.
+
+Each process used 0.52 cores between publications and 0.76 to 0.87 after one, when the learner's claims also load the applier and the stores. Writes to workers rose from 7% of the profile to 17%.
+I infer pings: a worker pings when a reply is 0.2 s late. In the runs with faults, and in one without on a slow host, processes reached their lag limit and shed workers. The handshakes of those then took 22% of the profile, and
+the overload lasted for over a minute. So the driver plans one process per 1,500 workers again. That many processes have not been run at this size with 0.7.0.
+
+Not tried: fewer reservations, which cause two demands per sample; one session-wide notice in place of pings while the ledger is slow; and shedding only when other gateways have room.

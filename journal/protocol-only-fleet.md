@@ -17,6 +17,7 @@ It is a share of the honest machines, so adversaries and machines with link even
   largest avoidable cost ([gateway-cpu.md](gateway-cpu.md#a-realistic-fleet-over-tls)).
 - **Gradual reconnection.** The first version reconnected within 0.5 s of a gateway's loss. 1,500 handshakes in one fleet process delayed all its other machines
   by up to 11 s. The shipped worker waits until it has a request or runs out of seeds, and so does this one now.
+- **Slower pings to a slow gateway,** by the shipped worker's own factor. The first run with 40,000 lacked them, and had an acknowledgement p99 of 24 s; the next had 9 s, with other fault times.
 - **The start.** At a fixed 1,000 connections a second, a gateway process fell behind, connections timed out, and their handshakes were repeated inside the
   measuring window: 12% of the gateway's profile. At most 64 machines of a process now connect at a time.
 
@@ -24,5 +25,5 @@ Peers are not modelled: links are reported as open, and a version is used after 
 
 ## A miss
 
-The aim was 25 to 50 µs per worker and second. On a busy 32-core Xeon machine it takes 110 to 130. The profile is flat: a sample takes 11 messages, and
+The aim was 25 to 50 µs per worker and second. On a busy 32-core Xeon machine it takes 110 to 130, and 175 with 40,000 workers in 20 processes. The profile is flat: a sample takes 11 messages, and
 each runs with cold caches. Timers on a 25 ms grid, in place of 10 ms, gave 946 µs a sample against 1,043, in single runs.
