@@ -49,4 +49,6 @@ Three nodes, two gateways, the other roles and a load of 333 samples/s shared th
 | Snapshot | 414 MB | 25 MB, most of it machines |
 | From a restart of all nodes to the first acknowledgement | 66 s | 7.3, 11.4 and 7.4 s; with an empty page cache 8.6, 10.4 and 8.4 s |
 
+With every blob read back, two restarts with a warm cache took 3.4 and 7.2 s to the first acknowledgement, a node used 0.64 GB, and the load continued during the reads.
+
 On a smaller state with real content, five volumes stayed readable after each of the three disks had been replaced in turn under load, and after a backup and its restore.

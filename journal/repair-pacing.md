@@ -53,4 +53,18 @@ One follower is on the slow link, and the other is killed.
 | 10 Mbit/s | The same | 1.4 s |
 
 So the 44 s were puts that queued at the slow store until the other receipt had expired. At 5 Mbit/s, an eighth of the load, the puts alone fill the queue with 460 ms and cause
-packet loss, and the leader is lost again and again. The two last runs on that link probably differ by chance. Gateways would have to shrink their writes, which was not tried.
+packet loss, and the leader is lost again and again. The two last runs on that link probably differ by chance. 
+## Smaller writes
+
+The pacer cannot divide a volume of 15 MB. When a link falls to 5 Mbit/s while several volumes are in transit, the puts keep only their connections' share, and one bundle of 512 KiB takes seconds.
+A gateway now scales its writes so that each takes at most 4 s. Eight are concurrent, so they then complete about every 0.5 s. A shorter target would also shrink them on a slow disk, where size costs nothing, and lower the throughput there.
+
+| Link, with the other follower killed | Longest gap before | With smaller writes |
+|---|---|---|
+| 5 Mbit/s | Under 2, 2.6 and 2.5 s | Not run |
+| 5 Mbit/s, volumes in transit | 6.1 and 3.6 s, with 11 and 9 gaps above 2 s | 2.3 s, with 2 such gaps |
+| The same, but the slow node did not yet vote | Not run | 12.8 s until it voted and a leader was elected, then one gap of 3 s |
+| 2 Mbit/s, with 1.07 s of queue | 24 s | 39 s |
+
+The runs differ in how many volumes were in transit, so the gain is only indicative. At 2 Mbit/s the logs show the cause: heartbeats wait longer than the election timeout, and the leader is lost repeatedly.
+Smaller writes do not shorten that queue, since sixteen of the smallest still fill it. That would take election timeouts that follow the round trip, which were not built.

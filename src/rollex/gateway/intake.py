@@ -1,6 +1,7 @@
 """The gateway's path to the ledger: payloads go to the stores, then operations to the log."""
 
 import asyncio
+import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple, TypeAlias
@@ -43,8 +44,10 @@ _EFFICIENT_PAYLOAD_COUNT = 16
 _EFFICIENT_OPERATION_COUNT = 128
 _CONCURRENT_WRITES = 8
 _MAX_PAYLOADS_PER_WRITE = 256
-# All concurrent writes must cross a slow link well within the lifetime of their receipts.
-_MAX_BYTES_PER_WRITE = 512 * 1024
+_MIN_BYTES_PER_WRITE, _MAX_BYTES_PER_WRITE = 32 * 1024, 512 * 1024
+# Writes shrink until they take this long. On a slow link, the concurrent ones then complete at
+# short intervals and well within the lifetime of their receipts (journal/repair-pacing.md).
+_MAX_WRITE_DURATION_S = 4.0
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
 # Each takes the ledger as long as this many listed IDs.
@@ -87,6 +90,7 @@ class IntakeQueue:
         )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
         self._payload_bytes = 0
+        self._write_limit_bytes: float = _MAX_BYTES_PER_WRITE
         self._is_submitting_in_order = False
         # An operation may be changed until this changes.
         self.command_count = 0
@@ -131,8 +135,10 @@ class IntakeQueue:
         )
 
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
-        for batch in _split_by_payload_bytes(reveals):
-            await self._write_payloads(batch)
+        while reveals:
+            count = _count_fitting_reveals(reveals, self._write_limit_bytes)
+            await self._write_payloads(reveals[:count])
+            reveals = reveals[count:]
 
     async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
         """Write them as one bundle, except each retry: a refused payload stays with its bundle."""
@@ -144,7 +150,9 @@ class IntakeQueue:
             compute_digest(blob) if len(bundle) > 1 else bundle[0].sample.payload_digest
             for bundle, blob in zip(bundles, blobs, strict=True)
         ]
+        limit_bytes, started_at = self._write_limit_bytes, time.monotonic()
         upload = await self.store_calls.track_call(self._blobs.put_blobs(blobs, digests=digests))
+        self._write_limit_bytes = _scale_write_limit(limit_bytes, time.monotonic() - started_at)
         stored: list[_PendingOperation] = []
         for bundle, digest in zip(bundles, digests, strict=True):
             samples = [reveal.sample for reveal in bundle]
@@ -185,15 +193,18 @@ class IntakeQueue:
             on_result(result)
 
 
-def _split_by_payload_bytes(reveals: list[_PendingReveal]) -> Iterator[list[_PendingReveal]]:
-    """Only a batch of a single payload exceeds _MAX_BYTES_PER_WRITE."""
-    start_index = byte_count = 0
-    for index, (_, payload, _, _) in enumerate(reveals):
-        if index > start_index and byte_count + len(payload) > _MAX_BYTES_PER_WRITE:
-            yield reveals[start_index:index]
-            start_index, byte_count = index, 0
-        byte_count += len(payload)
-    yield reveals[start_index:]
+def _count_fitting_reveals(reveals: list[_PendingReveal], limit_bytes: float) -> int:
+    """The first is counted even if it exceeds `limit_bytes`."""
+    for index, reveal in enumerate(reveals):
+        if (limit_bytes := limit_bytes - len(reveal.payload)) < 0:
+            return max(index, 1)
+    return len(reveals)
+
+
+def _scale_write_limit(limit_bytes: float, duration_s: float) -> float:
+    if limit_bytes * _MAX_WRITE_DURATION_S >= _MAX_BYTES_PER_WRITE * duration_s:
+        return _MAX_BYTES_PER_WRITE
+    return max(limit_bytes * _MAX_WRITE_DURATION_S / duration_s, _MIN_BYTES_PER_WRITE)
 
 
 def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOperation]]:

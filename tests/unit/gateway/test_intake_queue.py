@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+from rollex.gateway import intake as intake_module
 from rollex.gateway.intake import IntakeQueue
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason
@@ -121,3 +122,33 @@ async def test_backlog_drains_over_a_slow_link_without_expired_receipts():
     finally:
         task.cancel()
     assert (results.qsize(), link.sent_bytes) == (count, count * len(payload))
+
+
+async def test_writes_shrink_while_they_are_slow_and_recover_afterwards(monkeypatch):
+    clock, sizes, results = SimpleNamespace(now_s=0.0, s_per_byte=1e-4), [], asyncio.Queue()
+    monkeypatch.setattr(intake_module, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+
+    async def put_slowly(blobs, digests):
+        sizes.append(size := sum(map(len, blobs)))
+        clock.now_s += size * clock.s_per_byte
+        return SimpleNamespace(receipts=[0])
+
+    async def write_payloads():
+        sizes.clear()
+        for _ in range(200):
+            reveal = RevealSample(2, COMMIT, b"salt", bytes(32), 8192, 1)
+            intake.submit_reveal(reveal, bytes(8192), results.put_nowait)
+        for _ in range(200):
+            await results.get()
+        assert sum(sizes) == 200 * 8192
+
+    intake = IntakeQueue(SlowLink(), SimpleNamespace(put_blobs=put_slowly))
+    task = asyncio.create_task(intake.run())
+    try:
+        await write_payloads()
+        assert max(sizes[1:]) * clock.s_per_byte <= 5
+        clock.s_per_byte = 0
+        await write_payloads()
+        assert max(sizes) == 512 * 1024
+    finally:
+        task.cancel()
