@@ -74,6 +74,13 @@ Each ran once, on a shared machine with a load average of up to 88 on 32 cores. 
 | 69cef327, and (f) | 802 | 2, `episodes` | `restore`, `new_run` | 123,402; 177 | 45; 3 | None |
 | 123c8c8d | 901 | 1, `replay` | `restore`, `from_version` | 200,483; 437 | 43; 2 | None |
 | 123c8c8d | 902 | 2, `episodes` | `restore`, `new_run` | 193,237; 419 | 46; 5 | None |
+| 99cbe398 | 9101 | 1, `replay` | `restore`, `from_version` | 195,650; 433 | 48; 6 | None |
+| f997c818, before a rebase | 9102 | 2, `episodes` | `restore`, `new_run` | 185,645; 397 | 41; 1 | None |
+| c46bf6fa | 9103 | 1, `inexact` | `restore`, `from_version` | 218,405; 467 | 44; 3 | None |
+| 461a0d9a | 9104 | 1, `disk_limit` with the trainer of `inexact` | `restore` | 151,031; 454 | 29; 1 | None |
+| 461a0d9a | 9105 | 1, `checkers` | `restore` | 154,332; 447 | 31; 1 | None |
+| e632e55f | 9111 | 1, `replay` | `restore`, `from_version` | 206,097; 460 | 38; 2 | None |
+| e632e55f | 9112 | 2, `episodes` | `restore`, `new_run` | 157,182; 351 | 50; 4 | None |
 
 Reports (a) to (d) were of documented behavior, so the predicate was corrected and the same history was checked again, without a report. For (a), that covered only the checks of seals.
 
@@ -90,6 +97,10 @@ Reports (a) to (d) were of documented behavior, so the predicate was corrected a
 
 Seeds 801 and 802 had 60 workers and shared five cores with other tests. They ran without L49's exception, which 2cef3f91 removed. No predicate checks to whom or when a
 reopened task is offered, the order of admission, or separate hosts for rescores and audits. The upgrade check from 0.6.0 (`killed`, one and two cells) passed on the same day's source.
+
+Seeds from 9101 on follow the bundles, the gateways' commits and the watches, and shared five cores with other tests. From 9102 on, a tenth of the honest workers race reservations and commitments through two gateways,
+and the faults include long pauses of a gateway. Direct trials on real processes paused a gateway for 13, 22, 28 and 35 s: a worker with heartbeats kept its lease in the first three, and a silent one lost it after 31, 40, 46 and 31 s.
+A gateway that was paused through a restore gave no seeds and no acknowledgement for sample IDs that had been issued again. Reading the code found [two faults](session-updates.md) that no history showed: the pacing of retries, and repeats that counted as deliveries.
 
 Other observations:
 
