@@ -11,7 +11,7 @@ class RevocationChecker:
     def __init__(self, reference: Exchange) -> None:
         self._reference = reference
         self._bulk_digests: set[bytes] = set()
-        self._pinned_digests: set[bytes] = set()
+        self._held_digests: set[bytes] = set()
         self._announcements: set[tuple[int, bytes]] = set()
         self._release_times_ms: dict[bytes, int] = {}
 
@@ -19,15 +19,17 @@ class RevocationChecker:
         self._bulk_digests.update(digests)
 
     def observe_entry(self) -> None:
-        pinned_digests = self._bulk_digests.intersection(self._reference.blobs.pinned)
+        blobs = self._reference.blobs
+        # Merged payloads have no pin. The ledger holds them until their eviction.
+        held_digests = self._bulk_digests.intersection([*blobs.pinned, *blobs.bundles])
         stagings = self._reference.state.cell.stagings.items()
         announcements = {
             (key, each) for key, staging in stagings for each in staging.announced_digests
         }
         abandoned_digests = {digest for _, digest in self._announcements - announcements}
-        for digest in (self._pinned_digests | abandoned_digests) - pinned_digests:
+        for digest in (self._held_digests | abandoned_digests) - held_digests:
             self._release_times_ms[digest] = self._reference.time_ms
-        self._pinned_digests, self._announcements = pinned_digests, announcements
+        self._held_digests, self._announcements = held_digests, announcements
 
     def check_deletion(self, digest: bytes, receipt: Receipt) -> None:
         """The ledger must have released the blob after `receipt` was issued, and must refuse it."""

@@ -18,13 +18,13 @@ from rollex.exchange.machine import Exchange
 from rollex.ledger.client.samples import fetch_page, read_retained_payloads, read_samples
 from rollex.ledger.replica import archiver
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.commands import AddBan, BundlePayloads
+from rollex.protocol.commands import AddBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import reduce_record
 from rollex.protocol.queries import GetCompaction, GetRun, GetStatus
 from rollex.protocol.records import BanCause
 from rollex.protocol.settings import RetentionSettings
-from tests.support.exchange import Harness, create_bundle, create_upload
+from tests.support.exchange import Harness, create_bundle
 from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
 from tests.support.waiting import wait_until
 
@@ -117,15 +117,14 @@ async def test_retention_settings_alone_decide_which_payloads_can_be_exported():
         assert not blobs.bundles
 
 
-async def test_merged_payloads_that_are_not_retained_lose_their_receipts():
+async def test_merged_payloads_that_are_evicted_lose_their_receipts():
     async with open_run(max_unbundled_payloads=1, payload_age_hours=0.01) as run:
         for _ in range(3):
             await run.train_step()
-        blobs, late_upload = run.harness.state.blobs, create_upload("late")
+        blobs = run.harness.state.blobs
         assert (digests := {*blobs.bundles})
         run.harness.advance_time(40)
-        run.harness.apply(BundlePayloads(0, 0, [late_upload]))
-        assert digests | dict(late_upload.blobs).keys() <= blobs.revocation_times_ms.keys()
+        assert digests <= blobs.revocation_times_ms.keys()
 
 
 async def test_payloads_stay_exportable_if_their_bundles_span_pages(monkeypatch):

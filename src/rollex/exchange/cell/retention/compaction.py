@@ -13,7 +13,7 @@ from rollex.exchange.cell.retention.disk_space import (
 )
 from rollex.exchange.cell.retention.volumes import find_page_address, list_mergeable_pages
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.uploads import check_uploads, list_uploaded_blobs
+from rollex.exchange.uploads import check_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage
 from rollex.protocol.queries import Compaction, GetCompaction, ListBundles
 
@@ -42,11 +42,11 @@ def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None
 
 
 def bundle_payloads(state: CellState, command: BundlePayloads) -> None:
-    index, sizes = command.page_index, dict(list_uploaded_blobs(command.uploads))
+    index = command.page_index
     if index != state.retention.bundled_page_count or index not in state.retention.archived_pages:
-        state.blobs.revoke_receipts(sizes, state.time_ms)
         return
     check_uploads(state, command.uploads)
+    sizes = dict(blob for upload in command.uploads for blob in upload.blobs)
     state.blobs.add_bundles(index, sizes, _get_archive_time_ms(state, index))
     # A payload that was last retained before that lease belongs to this page or an earlier one.
     state.blobs.bundled_until_ms = command.last_leased_at_ms
