@@ -72,7 +72,7 @@ The rank's random factor comes from the low bits of the audit draw.
 
 ## What was not built
 
-These are estimates. None has a prototype in this code.
+These are estimates. Only the second later had [a prototype](sample-rows.md).
 
 | Design | Why not |
 |---|---|
