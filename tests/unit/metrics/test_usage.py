@@ -1,4 +1,5 @@
 import asyncio
+import math
 import os
 import subprocess
 import time
@@ -46,3 +47,31 @@ async def test_steal_is_averaged_over_the_window(monkeypatch: pytest.MonkeyPatch
     await asyncio.sleep(2 * SAMPLE_INTERVAL_S)
     task.cancel()
     assert monitor.usages["node"].mean_steal_cores < 2.1
+
+
+async def test_shares_are_those_of_the_busiest_process_of_each_role() -> None:
+    commands = [("busy", "while :; do :; done"), ("busy", "read line"), ("idle", "read line")]
+    children = [
+        (await asyncio.create_subprocess_exec("sh", "-c", command, stdin=subprocess.PIPE), role)
+        for role, command in commands
+    ]
+    roles = {child.pid: role for child, role in children}
+    monitor = UsageMonitor(lambda: {"node": list(roles)}, {}, lambda: roles)
+    task = asyncio.create_task(monitor.run(Interval(0, math.inf)))
+
+    def has_expected_shares() -> bool:
+        shares = monitor.usages["node"].process_shares
+        return (
+            shares.keys() == {"busy", "idle"}
+            and shares["idle"]["waiting"] > 0.9
+            and shares["busy"]["waiting"] < 0.5
+            and shares["busy"]["computing"] > 0
+        )
+
+    try:
+        await wait_until(has_expected_shares)
+    finally:
+        task.cancel()
+        for child, _ in children:
+            child.kill()
+            await child.wait()

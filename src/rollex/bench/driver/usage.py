@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from rollex.bench.driver.process_times import ProcessTimes
 from rollex.bench.faults.actions import FLEET
 from rollex.bench.metrics.cpu import get_child_role
 from rollex.bench.metrics.report import NodeUsage
@@ -39,6 +40,7 @@ class UsageMonitor:
         self._get_roles = get_roles
         # At the last sample, by process ID.
         self._cpu_seconds: dict[int, float] = {}
+        self._process_times: dict[str, ProcessTimes] = defaultdict(ProcessTimes)
         # At the first sample, by node.
         self._initial_written_bytes: dict[str, int] = {}
 
@@ -50,6 +52,11 @@ class UsageMonitor:
             roles = self._get_roles()
             for name, process_ids in self._list_groups().items():
                 by_role = await asyncio.to_thread(self._sample_group, name, process_ids, roles)
+                if window.contains_time(now):
+                    times = self._process_times[name]
+                    processes = _list_with_descendants(process_ids, roles)
+                    await asyncio.to_thread(times.sample_processes, processes)
+                    self.usages[name].process_shares = times.compute_shares()
                 cpu_s = sum(by_role.values())
                 if previous_at is not None:
                     usage, elapsed_s = self.usages[name], now - previous_at

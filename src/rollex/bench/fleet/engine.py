@@ -124,6 +124,7 @@ class SimulatedEngine:
         self._machine = machine
         self._context = log.context
         self._meter = meter
+        self._first_uses = log.truth.first_uses
         self._decoder = _SimulatedDecoder(log, misbehavior)
         self._batch: ContinuousBatch | None = None
         self._has_change = asyncio.Event()
@@ -156,6 +157,8 @@ class SimulatedEngine:
             self._batch = ContinuousBatch(decoder, weights)
         elif decoder.weights.version != weights.version:
             switch_s = self._context.workload.model.switch_s
+        if not self._first_uses or weights.version > self._first_uses[-1][1]:
+            self._first_uses.append((self._context.clock.get_time_s() + switch_s, weights.version))
         decoder.jobs |= {job.sample_id: job for job in added}
         requests = {
             job.sample_id: GenerationRequest(job.problem.prompt, job.seed, SAMPLING)

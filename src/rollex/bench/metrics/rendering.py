@@ -10,6 +10,7 @@ from rich.table import Table
 from rollex.bench.metrics.report import Report, Verdict
 
 _MIN_PRINTED_LOSS = 0.00005
+_MIN_PRINTED_SHARE = 0.0005
 _VERDICT_STYLES = {Verdict.PASSED: "green", Verdict.FAILED: "red"}
 
 
@@ -18,6 +19,8 @@ def print_report(console: Console, report: Report) -> None:
         _build_node_table(report),
         _build_adversary_table(report),
         _build_detail_table(report),
+        _build_phase_table(report),
+        _build_time_share_table(report),
         _build_loss_table(report),
         _build_metric_table(report),
     )
@@ -66,6 +69,26 @@ def _build_loss_table(report: Report) -> Table:
         if abs(shares[0]) >= _MIN_PRINTED_LOSS:
             table.add_row(cause, *(f"{share:.2%}" for share in shares))
     return table
+
+
+def _build_phase_table(report: Report) -> Table:
+    table = _create_table("phase, in s", "count", "p50", "p90", "p99", "max", "slowest 10%")
+    for name, phase in report.phases.items():
+        values = map(_format_value, (phase.count, *phase.seconds.values()))
+        table.add_row(name, *values, _format_shares(phase.tail_causes))
+    return table
+
+
+def _build_time_share_table(report: Report) -> Table:
+    table = _create_table("resource", "shares of the window")
+    for name, shares in report.time_shares.items():
+        table.add_row(name, _format_shares(shares))
+    return table
+
+
+def _format_shares(shares: dict[str, float]) -> str:
+    printed = {name: share for name, share in shares.items() if share >= _MIN_PRINTED_SHARE}
+    return ", ".join(f"{name} {share:.1%}" for name, share in printed.items())
 
 
 def _build_detail_table(report: Report) -> Table:

@@ -14,6 +14,8 @@ from rollex.bench.metrics.observations import (
     divide,
     summarize_distribution,
 )
+from rollex.bench.metrics.phases import PhaseSummary, summarize_phases
+from rollex.bench.metrics.time_shares import compute_time_shares
 from rollex.bench.metrics.yields import Yields, compute_group_shares
 from rollex.bench.workload.machines import Interval
 from rollex.bench.workload.schema import Criteria, Workload
@@ -51,6 +53,8 @@ class NodeUsage(Struct):
     # Exits that the injector did not order. Each was followed by a restart.
     crash_count: int = 0
     role_cores: dict[str, float] = {}
+    # By role, the shares of the window in which its busiest process was in each state.
+    process_shares: dict[str, dict[str, float]] = {}
 
 
 class Report(Struct):
@@ -70,6 +74,8 @@ class Report(Struct):
     violations: list[str]
     adversaries: dict[str, integrity.AdversarySummary]
     nodes: dict[str, NodeUsage]
+    phases: dict[str, PhaseSummary]
+    time_shares: dict[str, dict[str, float]]
     details: dict[str, Any]
     workload: Workload
 
@@ -103,6 +109,10 @@ def build_report(
         violations=violations[:MAX_LISTED_VIOLATIONS],
         adversaries=integrity.summarize_adversaries(run),
         nodes=nodes,
+        phases=summarize_phases(run),
+        time_shares=compute_time_shares(
+            run, {name: usage.process_shares for name, usage in nodes.items()}
+        ),
         details=details | _collect_details(run) | _summarize_cpu(run, nodes),
         workload=run.workload,
     )
@@ -172,10 +182,6 @@ def _collect_details(run: Observations) -> dict[str, Any]:
         "version_delivery_by_group_s": {
             key: summarize_distribution(times_s)
             for key, times_s in sorted(delivery_times_s.items())
-        },
-        "join_s": {
-            key: summarize_distribution(times_s)
-            for key, times_s in sorted(timing.list_join_times_s(run).items())
         },
         "weight_mbit_s": 8e-6 * (peer_bytes + operator_bytes) / run.workload.duration_s,
         "peer_byte_share": divide(peer_bytes, peer_bytes + operator_bytes),

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -9,9 +10,9 @@ from numpy.typing import NDArray
 
 from rollex.bench.history.records import Fault, Starvation
 from rollex.bench.metrics.observations import Observations, compute_percentile, divide
-from rollex.bench.metrics.truth import Progress, SampleTruth
+from rollex.bench.metrics.truth import MachineTruth, Progress, SampleTruth
 from rollex.bench.workload.faults import FaultKind
-from rollex.bench.workload.machines import Interval, merge_intervals
+from rollex.bench.workload.machines import Interval, Machine, merge_intervals
 from rollex.bench.workload.schema import ClaimMode
 
 # A fault is recovered from once this share of reveals is acknowledged within this time, in each
@@ -180,50 +181,61 @@ def list_reissue_times_s(run: Observations) -> list[float]:
     return times_s
 
 
-def list_delivery_times_s(run: Observations) -> dict[str, list[float]]:
-    """Return the time from each publication in the window until a machine holds it or a newer one.
+def list_version_waits(
+    run: Observations, events: Mapping[int, Sequence[tuple[float, int]]]
+) -> list[tuple[Machine, Interval]]:
+    """Return the span from each publication in the window to a machine's event for that version.
 
-    Machines that had no weights at the publication, or went offline before the delivery, are
-    left out. The keys are "all", each class and each kind of router.
+    `events` has each machine's (time, version) pairs, and a newer version counts too. Machines
+    with no event before the publication, or that went offline during the span, are left out.
     """
     publications = [
         item for item in run.publish_times_s.items() if run.window.contains_time(item[1])
     ]
-    times_s: dict[str, list[float]] = defaultdict(list, all=[])
-    for truth in run.truth.machines:
-        machine = run.machines[truth.machine_index]
-        if not (machine.is_honest and truth.installations):
+    waits = []
+    for index, machine_events in events.items():
+        machine = run.machines[index]
+        if not (machine.is_honest and machine_events):
             continue
         outages = [*machine.list_outages(), Interval(machine.departs_at_s, math.inf)]
-        keys = "all", f"class {machine.hardware.class_name}", f"router {machine.hardware.router}"
-        for version, published_at_s in publications:
-            delivered_at_s = next(
-                (time_s for time_s, held in truth.installations if held >= version),
+        for version, start_s in publications:
+            end_s = next(
+                (time_s for time_s, held in machine_events if held >= version),
                 run.workload.duration_s,
             )
-            is_offline = any(o.compute_overlap(published_at_s, delivered_at_s) for o in outages)
-            if truth.installations[0][0] < published_at_s and not is_offline:
-                for key in keys:
-                    times_s[key].append(max(0.0, delivered_at_s - published_at_s))
+            is_offline = any(outage.compute_overlap(start_s, end_s) for outage in outages)
+            if machine_events[0][0] < start_s and not is_offline:
+                waits.append((machine, Interval(start_s, max(start_s, end_s))))
+    return waits
+
+
+def list_delivery_times_s(run: Observations) -> dict[str, list[float]]:
+    """Return the waits for each version's weights, for "all", each class and each router."""
+    installations = {truth.machine_index: truth.installations for truth in run.truth.machines}
+    times_s: dict[str, list[float]] = defaultdict(list, all=[])
+    for machine, (start_s, end_s) in list_version_waits(run, installations):
+        hardware = machine.hardware
+        for key in "all", f"class {hardware.class_name}", f"router {hardware.router}":
+            times_s[key].append(end_s - start_s)
     return times_s
 
 
-def list_join_times_s(run: Observations) -> dict[str, list[float]]:
-    """Return the time from each arrival to its first usable version, for "new" and "returning".
+def list_joins(run: Observations) -> dict[str, list[tuple[MachineTruth, Interval]]]:
+    """Return the span from each arrival to its first usable version, for "new" and "returning".
 
     The keys that end in "unfinished" have the waits that a departure or the run's end cut short.
     """
-    times_s: dict[str, list[float]] = defaultdict(list)
+    joins = defaultdict(list)
     for truth in run.truth.machines:
         machine = run.machines[truth.machine_index]
         if machine.is_honest and machine.arrives_at_s > 0 and not machine.is_protocol_only:
             key = "returning" if machine.has_weights else "new"
-            end_s = min(machine.departs_at_s, run.workload.duration_s)
             if truth.installations:
-                times_s[key].append(truth.installations[0][0] - machine.arrives_at_s)
+                end_s = truth.installations[0][0]
             else:
-                times_s[f"{key} unfinished"].append(end_s - machine.arrives_at_s)
-    return times_s
+                key, end_s = f"{key}_unfinished", min(machine.departs_at_s, run.workload.duration_s)
+            joins[key].append((truth, Interval(machine.arrives_at_s, end_s)))
+    return joins
 
 
 def _expects_acknowledgement(run: Observations, sample: SampleTruth) -> bool:

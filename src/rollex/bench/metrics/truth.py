@@ -101,8 +101,9 @@ class MachineTruth(Struct):
     machine_index: int
     worker_ids: list[int] = field(default_factory=list)
     slot_seconds: dict[SlotUse, float] = field(default_factory=dict)
-    # (time, version) of each version that came into use.
+    # (time, version) of each version that it held, and of each that its engine began to use.
     installations: list[tuple[float, int]] = field(default_factory=list)
+    first_uses: list[tuple[float, int]] = field(default_factory=list)
     misbehavior_count: int = 0
     # Sessions that ended although the machine's own link was up.
     disconnection_count: int = 0
