@@ -55,9 +55,12 @@ class ProcessTimes:
 
         Threads overlap, so the shares can add up to more than 1.
         """
-        shares = {}
+        shares, sample_counts = {}, dict[str, int]()
         for process in sorted(self._processes.values(), key=_get_cpu_s):
-            if (change := process.change).time_s:
+            # A short-lived process is not representative, since it mostly starts up.
+            is_short_lived = 2 * process.sample_count < sample_counts.get(process.role, 0)
+            if (change := process.change).time_s and not is_short_lived:
+                sample_counts[process.role] = process.sample_count
                 shares[process.role] = {
                     "computing": change.user_s / change.time_s,
                     "kernel": change.kernel_s / change.time_s,
