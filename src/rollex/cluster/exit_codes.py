@@ -1,9 +1,11 @@
 """The exit codes of `rollex`, which tell a supervisor whether a restart can help."""
 
 import contextlib
+import os
 import sys
 from collections.abc import Iterator
 from enum import IntEnum
+from pathlib import Path
 
 from rollex.plugins import PluginError, PluginProcessError
 from rollex.protocol.errors import (
@@ -13,6 +15,9 @@ from rollex.protocol.errors import (
     RollexError,
     UpgradeRequiredError,
 )
+
+# The path of a file whose existence tells the supervisor that the exit code is `ExitCode.REFUSED`.
+REFUSAL_MARKER_VARIABLE = "ROLLEX_REFUSAL_MARKER"
 
 
 class ExitCode(IntEnum):
@@ -43,11 +48,25 @@ def get_exit_code(error: RollexError) -> ExitCode:
     return ExitCode.FAILURE
 
 
+def record_refusal(error: Exception) -> None:
+    """Create the supervisor's marker if `error` forbids a restart.
+
+    A launcher such as torchrun replaces the exit code of its ranks with 1.
+    """
+    if isinstance(error, ExceptionGroup):
+        for member in error.exceptions:
+            record_refusal(member)
+    elif isinstance(error, RollexError) and get_exit_code(error) is ExitCode.REFUSED:
+        with contextlib.suppress(KeyError, OSError):
+            Path(os.environ[REFUSAL_MARKER_VARIABLE]).touch()
+
+
 @contextlib.contextmanager
 def exit_on_error() -> Iterator[None]:
     """Print a `RollexError` and exit with its code, so that a fenced trainer is not restarted."""
     try:
         yield
     except RollexError as error:
+        record_refusal(error)
         print(f"error: {error}", file=sys.stderr)
         raise SystemExit(get_exit_code(error)) from error

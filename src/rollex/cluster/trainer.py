@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from rollex.cluster.clients import Clients, open_clients
 from rollex.cluster.config.schema import load_config
+from rollex.cluster.exit_codes import record_refusal
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.learner.client import LearnerClient
 from rollex.learner.publishing import PublisherOptions
@@ -42,6 +43,7 @@ async def connect_learner(
             yield client
             await client.wait_for_checkpoint()
         except Exception as error:
+            record_refusal(error)
             await client.report_error(error)
             raise
 

@@ -47,6 +47,20 @@ async def test_a_final_exit_code_is_not_restarted(supervisor, tmp_path, code):
     assert (process.exit_code, process.consecutive_crash_count) == (code, 0)
 
 
+async def test_refusal_marker_of_an_earlier_run_does_not_prevent_a_restart(supervisor, tmp_path):
+    process = Process("launcher", ["sleep", "600"], is_restarted=True, marker_directory=tmp_path)
+    supervisor.start_process(process)
+    first_path = process.refusal_marker_path
+    for crash_count in 1, 2:
+        os.kill(process.pid, signal.SIGKILL)
+        await wait_until(lambda count=crash_count: process.crash_count == count and process.pid)
+        first_path.touch()
+    process.refusal_marker_path.touch()
+    os.kill(process.pid, signal.SIGKILL)
+    await wait_until(lambda: process.is_finished)
+    assert process.exit_code == ExitCode.REFUSED
+
+
 async def test_a_process_that_ignores_sigterm_is_killed(supervisor, tmp_path, monkeypatch):
     monkeypatch.setattr(supervisor_module, "STOP_TIMEOUT_S", 0.1)
     script = "signal.signal(signal.SIGTERM, signal.SIG_IGN); print('ready'); time.sleep(600)"

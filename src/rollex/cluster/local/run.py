@@ -15,7 +15,7 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.cluster.config.schema import CONFIG_FILE_NAME, LOOPBACK_HOST, read_config_text
 from rollex.cluster.config.writer import write_config_file
 from rollex.cluster.exit_codes import ExitCode
-from rollex.cluster.local.processes import LocalCluster
+from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME, LocalCluster
 from rollex.cluster.local.progress import ProgressDisplay
 from rollex.cluster.monitoring import load_admin_token
 from rollex.learner.builtin.options import LearnerOptions
@@ -169,7 +169,8 @@ def _start_trainer(cluster: LocalCluster, command: Sequence[str]) -> None:
     environment = {"ROLLEX_CONFIG": str(cluster.config_path), "OMP_NUM_THREADS": thread_count}
     # On shared cores, PyTorch's threads would spin at each barrier for one that is not running.
     environment["OMP_WAIT_POLICY"] = os.environ.get("OMP_WAIT_POLICY", "passive")
-    cluster.add_process("trainer", command, _LEARNER_ENVIRONMENT | environment)
+    trainer = cluster.add_process("trainer", command, _LEARNER_ENVIRONMENT | environment)
+    trainer.marker_directory = cluster.directory / PROCESSES_DIRECTORY_NAME
     cluster.start_process("trainer")
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -12,7 +13,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from rollex.cluster.exit_codes import ExitCode
+from rollex.cluster.exit_codes import REFUSAL_MARKER_VARIABLE, ExitCode
 from rollex.runtime import run_with_restarts
 
 ROLLEX_COMMAND = (sys.executable, "-P", "-m", "rollex")
@@ -42,6 +43,9 @@ class Process:
     environment: Mapping[str, str] = field(default_factory=dict)
     # Whether to restart the process unless it exits with one of `_FINAL_EXIT_CODES`.
     is_restarted: bool = False
+    # For a command whose launcher may replace its exit code: where a run creates its marker.
+    marker_directory: Path | None = None
+    refusal_marker_path: Path | None = None
     # The exit code of the last run, negative for a signal; None while it runs.
     exit_code: int | None = None
     crash_count: int = 0
@@ -91,6 +95,12 @@ class Supervisor:
         self._collect_exit(process)
         if process.child is not None:
             return
+        environment = {**_DEFAULT_ENVIRONMENT, **os.environ, **process.environment}
+        if process.marker_directory is not None:
+            # Each run has its own, because it may fence the ranks that outlive an earlier launcher.
+            name = f"{process.name}-{secrets.token_hex(8)}.refused"
+            process.refusal_marker_path = process.marker_directory / name
+            environment[REFUSAL_MARKER_VARIABLE] = str(process.refusal_marker_path)
         with contextlib.ExitStack() as stack:
             log_file = (
                 stack.enter_context(process.log_path.open("ab")) if process.log_path else None
@@ -100,7 +110,7 @@ class Supervisor:
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                env={**_DEFAULT_ENVIRONMENT, **os.environ, **process.environment},
+                env=environment,
                 start_new_session=True,
             )
         self._stopping_names.discard(process.name)
@@ -146,6 +156,10 @@ class Supervisor:
         if process.child is None or (exit_code := process.child.poll()) is None:
             return
         signal_group(process, signal.SIGKILL)
+        if process.refusal_marker_path is not None and process.refusal_marker_path.exists():
+            process.refusal_marker_path.unlink()
+            if exit_code not in _FINAL_EXIT_CODES:
+                exit_code = ExitCode.REFUSED
         process.child, process.exit_code = None, exit_code
         self._update_reaper()
         is_expected = exit_code in _FINAL_EXIT_CODES or process.name in self._stopping_names
