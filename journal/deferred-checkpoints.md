@@ -46,6 +46,20 @@ An attempt with matrix products as the compute gave no figure, since steps witho
 At first, an exception or Ctrl-C cancelled the commit, while the thread wrote its file to the end. Nothing ever released that file.
 Closing the client now commits it. A checkpoint that will never be committed is reported to the ledger, which lists it as released for the next trainer.
 
+That leaves two cases, each with an expected failure in tests/integration/learner/test_uncommitted_checkpoints.py: a kill between the end of the write and the commit, and the end of the run.
+A deferred checkpoint is exposed to the first only for one command's latency, or during an outage. One that commits with its version is exposed while the delta is computed and stored.
+
+No rule can delete all of these files safely. Take two histories with a backup A, after which the trainer finishes a file and sends its commit. In one, the trainer is killed and the command is lost. In the other, it is applied,
+the trainer is killed before the reply, and a backup B names the file. Then A is restored on new machines. The ledger and the trainer's directory are the same in both, and only B, which is off site, needs the file.
+
+| Partial rule | Why it was not built |
+|---|---|
+| Delete what the ledger does not list | It deletes B's file |
+| Keep the locked marker until the client sends the commit | The client knows only a URI. A trainer that publishes a file inside the path, or the path inside a `bytes` checkpoint, would have its committed checkpoint deleted |
+| The client writes a marker with the run ID, and a later session of that run releases the file | Safe, since a restore changes the run ID. It covers neither the time before `publish_version` nor the end of a run, and the client would write beside URIs that it does not own |
+| Repeat a refused release as a client of the next run | The same refusal follows a restore, after which the file may be the only copy of the newest model |
+| Announce the path to the ledger before the write; the end of the session releases it, and a restore forgets it | Safe, and it covers both cases except across a restore. It needs a new command, and a `create_checkpoint_path` that belongs to the client. This is the design to build |
+
 ## Replay without the comparison
 
 `run.allow_inexact_replay` is a run setting and not an argument of `open_session`, so that an operator can free a stuck run without changing the trainer, and the ledger can allow another number of ranks.

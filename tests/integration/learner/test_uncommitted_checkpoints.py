@@ -1,0 +1,75 @@
+"""External checkpoints that are complete, but that their trainer never commits."""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+import threading
+
+from msgspec.structs import replace
+
+from rollex import (
+    RefusedError,
+    connect_learner,
+    create_checkpoint_path,
+    delete_checkpoints,
+    finish_checkpoint,
+)
+from tests.support.cluster import build_trainer_state, run_rollex, train_steps
+from tests.support.known_issues import mark_known_issue
+
+KILLED_TRAINER = """
+import os, sys, rollex
+with rollex.connect_learner_sync(sys.argv[1]) as client:
+    client.open_session(None)
+    with rollex.create_checkpoint_path(sys.argv[2]) as path:
+        path.write_bytes(b"state")
+        rollex.finish_checkpoint(path)
+    os._exit(0)
+"""
+
+
+def save_checkpoint(directory):
+    with create_checkpoint_path(directory) as path:
+        path.write_bytes(b"state")
+        return finish_checkpoint(path)
+
+
+async def run_successor(config_path, directory):
+    """Publish two checkpoints, and return the files that are neither needed nor deleted."""
+    async with connect_learner(config_path) as client:
+        await client.open_session(lambda: build_trainer_state(0))
+        for _ in range(2):
+            state = build_trainer_state(client.step + 1)
+            await client.publish_version(replace(state, checkpoint=save_checkpoint(directory)))
+            delete_checkpoints(await client.list_released_checkpoints())
+        return set(map(str, directory.iterdir())) - await client.list_needed_checkpoints()
+
+
+@mark_known_issue("no ledger knows the checkpoint, so none releases it")
+async def test_successor_deletes_the_checkpoint_of_a_killed_trainer(cluster, tmp_path):
+    directory = tmp_path.resolve() / "checkpoints"
+    await train_steps(cluster.config_path, 0)
+    command = [sys.executable, "-c", KILLED_TRAINER, cluster.config_path, directory]
+    await asyncio.to_thread(subprocess.run, command, check=True)
+    assert not await run_successor(cluster.config_path, directory)
+
+
+@mark_known_issue("the ledger refuses the release as a command of another run")
+async def test_successor_deletes_the_pending_checkpoint_of_an_ended_run(cluster, tmp_path):
+    directory, has_run_ended = tmp_path.resolve() / "checkpoints", threading.Event()
+
+    def save_after_run_end():
+        has_run_ended.wait()
+        return save_checkpoint(directory)
+
+    with contextlib.suppress(RefusedError):
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+            state = replace(build_trainer_state(1), checkpoint=save_after_run_end)
+            await client.publish_version(state)
+            try:
+                await run_rollex("run", "new", "--yes", "--config", cluster.directory)
+            finally:
+                has_run_ended.set()
+    assert not await run_successor(cluster.config_path, directory)
