@@ -149,13 +149,16 @@ class Reserver:
         return self._convert_to_tokens(horizon.target_s)
 
     def follow_version(
-        self, running: Iterable[Assignment], version: int | None, latency_s: float, now: float
+        self, leases: Iterable[Assignment], version: int | None, latency_s: float, now: float
     ) -> float:
-        """Move `lease_version` toward `version`, and return when to call again."""
+        """Move `lease_version` toward `version`, and return when to call again.
+
+        `leases` are the running and the queued ones.
+        """
         if self.lease_version == self._version == version:
             return math.inf
         old_count, tokens_per_s = (
-            self._count_old_tokens(running, version or 0),
+            self._count_old_tokens(leases, version or 0),
             self._progress.tokens_per_s,
         )
         if version != self._version:
@@ -167,6 +170,13 @@ class Reserver:
             return due_at
         self.lease_version = version
         return math.inf
+
+    def compute_start_deadline(self, assignment: Assignment) -> float:
+        """Return when a queued lease must start, so that its old tokens end at the switch."""
+        if self.lease_version == self._version or not self._progress.tokens_per_s:
+            return -math.inf
+        token_count = min(assignment.lease.token_count, assignment.max_tokens)
+        return self._switch_at - token_count / self._progress.tokens_per_s
 
     def add_lease(self, assignment: Assignment) -> None:
         if assignment.lease.token_count < ALL_POSITIONS:
@@ -227,10 +237,10 @@ class Reserver:
         delay_s = (count_tokens_ahead() - margin_count) / progress.tokens_per_s
         return bool(extended), now + delay_s + _TIMER_SLACK_S
 
-    def _count_old_tokens(self, running: Iterable[Assignment], version: int) -> float:
+    def _count_old_tokens(self, leases: Iterable[Assignment], version: int) -> float:
         """Return the most tokens that a lease may yet generate on versions below `version`."""
         counts = [0.0]
-        for assignment in running:
+        for assignment in leases:
             job = assignment.job
             stop = count_tokens(each for each in job.reservations if each.version < version)
             count = self._progress.estimate_token_count(job.sample_id)

@@ -7,7 +7,9 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 
+from rollex.execution.decode_loop import DECODE_CALL_S
 from rollex.execution.interface import Failure, GenerationRunner, Output
 from rollex.protocol.limits import (
     MAX_LEASES_PER_SESSION,
@@ -327,12 +329,11 @@ class Scheduler:
         """Return whether there are new reservations to send."""
         constraints, slots, reserver = self._constraints, self._slots, self._reserver
         version, latency_s = constraints.version, self.demander.latency_s
-        due_at = reserver.follow_version(slots.iterate_running(), version, latency_s, now)
-        self._schedule_update(due_at, now)
+        leases = chain(slots.iterate_running(), slots.queued.values())
+        self._schedule_update(reserver.follow_version(leases, version, latency_s, now), now)
         if version is None or not self._is_stepwise:
             return False
-        if reserver.lease_version == version:
-            self._start_old_leases(version)
+        self._start_old_leases(version, now)
         # A stale version is skipped on the way to a fresh one.
         will_be_loaded = version == constraints.loaded_version or version >= constraints.min_version
         if not (will_be_loaded and reserver.has_partial_leases):
@@ -343,13 +344,17 @@ class Scheduler:
         self._schedule_update(due_at, now)
         return is_extended
 
-    def _start_old_leases(self, version: int) -> None:
+    def _start_old_leases(self, version: int, now: float) -> None:
         """Running leases that need `version` would keep their slots while they wait for these."""
         if old_leases := self._list_queued_below(version):
             versions = [each.job.reservations[-1].version for each in self._slots.iterate_running()]
             if self._reserver.has_partial_leases or max(versions, default=-1) >= version:
                 for assignment in old_leases:
-                    self._slots.start_without_slot(assignment)
+                    deadline = self._reserver.compute_start_deadline(assignment)
+                    if deadline <= now + DECODE_CALL_S:
+                        self._slots.start_without_slot(assignment)
+                    else:
+                        self._schedule_update(deadline - DECODE_CALL_S / 2, now)
 
     def _list_queued_below(self, version: int) -> list[Assignment]:
         return [each for each in self._slots.queued.values() if each.lease.version < version]
