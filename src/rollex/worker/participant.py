@@ -305,7 +305,15 @@ class Participant:
         if next_version is not None and next_version >= self._min_installed_version:
             self._scheduler.record_download(next_version)
             async with self._switch_lock:
-                await self._switch_version(next_version)
+                loaded_version, min_version = constraints.loaded_version, constraints.min_version
+                was_usable = loaded_version is not None and loaded_version >= min_version
+                is_idle = not (was_usable or self._scheduler.list_sample_ids())
+                if is_idle and next_version >= min_version:
+                    # The follower may skip `next_version`, so no lease is demanded before it loads.
+                    await self._runner.unload_weights(next_version)
+                else:
+                    self._follower.awaited_version = next_version
+                    await self._switch_version(next_version)
         elif next_version is None and constraints.loaded_version is not None:
             async with self._switch_lock:
                 constraints.version = None

@@ -66,6 +66,8 @@ class WeightFollower:
         self._saved = storage.saved
         self._manifest: Manifest | None = None
         self._usable_version = -1
+        # Tokens may be reserved on it, so it is announced without delay.
+        self.awaited_version: int | None = None
         self._announcement_timer: asyncio.TimerHandle | None = None
         # The saved base, which peers without weights download.
         self._served_base: tuple[Artifact, Download] | None = None
@@ -196,7 +198,8 @@ class WeightFollower:
     def _schedule_announcement(self, manifest: Manifest, weights: Weights) -> None:
         """A first sample that starts on an old version is likely to expire, so wait for a newer."""
         is_generating = self._usable_version >= manifest.min_version
-        if is_generating or weights.version >= manifest.version - 1:
+        is_awaited = weights.version == self.awaited_version
+        if is_generating or is_awaited or weights.version >= manifest.version - 1:
             self._announce_weights(weights)
             return
 

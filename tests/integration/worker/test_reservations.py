@@ -3,16 +3,21 @@
 import contextlib
 from functools import partial
 
+import numpy as np
 import pytest
+from safetensors.numpy import save
 
 from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.pool import PoolOptions
-from rollex.protocol.messages import Demand, Grant
+from rollex.learner.batches import TrainerState
+from rollex.protocol.messages import Announcement, Demand, Grant
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import count_tokens
+from rollex.weights.cache.storage import SharedMemoryStorage
+from rollex.worker.scheduler import Scheduler
 from tests.support.plugins import install_plugins
-from tests.support.volunteers import Volunteer, open_memory_cluster
+from tests.support.volunteers import MemoryCluster, Volunteer, open_memory_cluster
 
 
 @pytest.fixture
@@ -26,11 +31,11 @@ def open_run(tmp_path, monkeypatch):
         return volunteer.runner
 
     @contextlib.asynccontextmanager
-    async def open_run(policy_name="paced", **options):
+    async def open_run(policy_name="paced", storage=None, **options):
         (gate_path := tmp_path / "gate").touch()
         policy = PluginSpec(policy_name, {"median_tokens": 4000, "gate_path": str(gate_path)})
         async with open_memory_cluster(policy=policy, **options) as cluster:
-            volunteer = cluster.add_volunteer()
+            volunteer = cluster.add_volunteer(storage=storage)
             volunteer.finish_samples = partial(gate_path.unlink, missing_ok=True)
             await volunteer.wait_until(
                 lambda: volunteer.runner and volunteer.runner.progress.sequences
@@ -86,3 +91,46 @@ async def test_policy_with_one_seed_reserves_whole_samples_on_one_version(open_r
         assert [(sample.version, sample.segments) for sample in samples] == [(0, ()), (1, ())]
         demands = volunteer.link.list_sent(Demand)
         assert {(each.token_count, *each.reservations) for each in demands} == {(ALL_POSITIONS,)}
+
+
+@pytest.fixture
+def sparse_updates(monkeypatch):
+    """Each version changes one weight, so that workers follow the deltas."""
+    values = np.random.default_rng(0).integers(0, 2**16, 100_000, np.uint16)
+
+    def create_state(_cluster):
+        values[0] += 1
+        return TrainerState(save({"w": values}), b"checkpoint")
+
+    monkeypatch.setattr(MemoryCluster, "_create_trainer_state", create_state)
+
+
+@pytest.mark.usefixtures("sparse_updates")
+@pytest.mark.parametrize(
+    ("max_context_lag", "is_returning"), [(4, False), (4, True), (12, True)], ids=str
+)
+async def test_worker_that_catches_up_switches_only_to_versions_that_it_loads(
+    open_run, monkeypatch, max_context_lag, is_returning
+):
+    switched_versions, set_version = set(), Scheduler.set_version
+
+    def record_version(scheduler, version):
+        switched_versions.add(version)
+        set_version(scheduler, version)
+
+    options = {"storage": SharedMemoryStorage(), "max_lag": 4, "max_context_lag": max_context_lag}
+    async with open_run(**options) as (cluster, volunteer):
+        if is_returning:
+            volunteer.link.filter_received = lambda m: None if isinstance(m, Announcement) else m
+        else:
+            await volunteer.kill()
+        await cluster.publish_versions(5)
+        monkeypatch.setattr(Scheduler, "set_version", record_version)
+        volunteer.link.filter_received = lambda message: message
+        await cluster.publish_versions()
+        if not is_returning:
+            volunteer = cluster.add_volunteer(storage=SharedMemoryStorage())
+        installations = volunteer.events["weights_installed"]
+        await volunteer.wait_until(lambda: installations and installations[-1][0].version == 6)
+        fresh_versions = switched_versions & {*range(2, 7)}
+        assert fresh_versions <= {weights.version for (weights,) in installations}
