@@ -16,7 +16,7 @@ import pickle
 import random
 import time
 from collections import OrderedDict, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import takewhile
 from pathlib import Path
@@ -63,6 +63,8 @@ class Load:
     forged_share: float
     warm_up_ms: int
     duration_ms: int
+    # The learner claims while it trains for `step_ms`, and seals only after each publication.
+    is_per_step: bool = False
 
 
 LOADS = {
@@ -95,6 +97,10 @@ LOADS = {
         duration_ms=24_000,
     ),
 }
+# With the operations of 30 gateway processes, and disks that hold three steps.
+LOADS["per-step"] = replace(
+    LOADS["registry"], operations_per_intake=7, disk_limit_mb=22_000, is_per_step=True
+)
 
 
 class Recorder(Harness):
@@ -104,7 +110,7 @@ class Recorder(Harness):
         self.load, self.options, self.output = load, options, output
         self.rng = random.Random(0)
         self.timers = defaultdict(list)
-        self.reveals = []
+        self.reveals, self.claimed_ids = [], []
         # By sample ID, the time of the next renewal. Earliest first.
         self.open_audits = OrderedDict()
         # By session ID and sample ID.
@@ -155,8 +161,11 @@ class Recorder(Harness):
             partial(self.write_record, "feed", "take_changes"): 50,
             partial(self.query, queries.GetStatus()): 1000,
             partial(self.query, queries.GetLeaderboard()): 1000,
-            self.publish: load.step_ms,
         }
+        if load.is_per_step:
+            self.call_later(load.step_ms, self.seal_step)
+        else:
+            periods_ms[self.publish] = load.step_ms
         while self.time_ms < load.duration_ms:
             self.time_ms += ROUND_MS
             if self.time_ms == load.warm_up_ms:
@@ -267,12 +276,34 @@ class Recorder(Harness):
             self.apply(commands.ReportVerdicts(HOST, 1, verdicts[start : start + size], size))
 
     def run_learner(self):
+        if self.load.is_per_step:
+            self.claim_ahead(commands.ClaimScope.COMPLETE)
+            return
         size = self.options.claim_size
         claimed_count = size
         while claimed_count > size // 2:
             sample_ids, samples = self.claim_samples(size)
             if claimed_count := len(samples):
                 self.call_later(50, self.seal_samples, sample_ids)
+
+    def claim_ahead(self, scope):
+        claim = msgspec.structs.replace(self.create_claim(self.options.claim_size), scope=scope)
+        if records := self.apply(claim).records:
+            self.claimed_ids.append([record.sample_id for record in records])
+
+    def seal_step(self):
+        """Seal one batch in each round, and publish `step_ms` after the last."""
+        sample_ids, claims = [], self.claimed_ids
+        while claims and len(sample_ids) + len(claims[0]) <= MAX_SAMPLES_PER_COMMAND:
+            sample_ids += claims.pop(0)
+        self.seal_samples(sample_ids)
+        if not claims:
+            self.claim_ahead(commands.ClaimScope.EXPIRING)
+        if claims:
+            self.call_later(0, self.seal_step)
+        else:
+            self.call_later(self.load.step_ms, self.publish)
+            self.call_later(self.load.step_ms + ROUND_MS, self.seal_step)
 
     def run_maintenance(self):
         self.apply(commands.Tick(self.options.tick_limit))
