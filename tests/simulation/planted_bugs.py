@@ -15,7 +15,7 @@ from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.exchange.blobs import BlobTable
 from rollex.exchange.cell import bans, submissions
-from rollex.exchange.cell.batches import seals
+from rollex.exchange.cell.batches import seals, whole_claims
 from rollex.exchange.cell.scheduling import sessions
 from rollex.exchange.cell.verification import audits, decisions, outcomes, voters, votes
 from rollex.exchange.clients import ClientTable
@@ -143,7 +143,13 @@ PLANTED_BUGS = {
     "acknowledge_a_second_commitment": PlantedBug(
         submissions._find_committed_sample, "commit.commitment != sample.commitment", "False"
     ),
-    "seal_skips_the_lag_check": PlantedBug(seals.select_batch, "state.select_fresh", "list"),
+    "seal_skips_the_lag_check": PlantedBug(seals.select_members, "state.select_fresh", "list"),
+    "seal_of_a_whole_claim_skips_the_lag_check": PlantedBug(
+        whole_claims.take_whole_claims, "claim.min_version >= state.min_version", "True"
+    ),
+    "seal_of_a_whole_claim_keeps_a_lost_member": PlantedBug(
+        whole_claims.take_whole_claims, "group.claimed_count == (count", "(count"
+    ),
     "unfenced_learner": PlantedBug(learner.check_epoch, "epoch != state.epoch or ", ""),
     "publish_without_a_rank": PlantedBug(
         root_batches.check_step_is_finished, "_list_unfinished_ranks(state)", "[]"

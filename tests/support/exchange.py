@@ -6,7 +6,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from rollex.exchange.cell.batches.claims import list_claimed_samples
 from rollex.exchange.cell.batches.state import AbortAction
+from rollex.exchange.cell.batches.whole_claims import describe_whole_claim
 from rollex.exchange.cell.scheduling.tasks import find_task_holder, iterate_waiting_groups
 from rollex.exchange.cell.scheduling.watches import SESSION_TIMEOUT_MS
 from rollex.exchange.machine import Exchange
@@ -463,6 +465,11 @@ def check_invariants(state):
         prepared_ids += state.batches.committed_batches[batch_id].sample_ids[offset:]
     assert sorted(prepared_ids) == sorted(state.batches.prepared_ids)
     assert all(state.samples[key].state is SampleState.CLAIMED for key in prepared_ids)
+    for group in state.scheduling.groups.values():
+        if (claim := group.whole_claim) and group.claimed_count == len(claim.sample_ids):
+            members = list_claimed_samples(state, claim.sample_ids)
+            assert claim == describe_whole_claim(group, members)
+            assert claim.statistics.count == group.unfinished_count and group.first_part is None
 
     check_verification(state, acknowledged)
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import chain
 
+from rollex.exchange.cell.batches.whole_claims import record_whole_claims
 from rollex.exchange.cell.lifecycle import (
     CLAIMED,
     VERIFIED,
@@ -45,7 +46,9 @@ def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
             state.batches.step.awaited_count = max(
                 state.batches.step.awaited_count, command.min_count
             )
-        samples = claim_members(state, _select_samples(state, command))
+        parts = _select_samples(state, command)
+        samples = claim_members(state, parts)
+        record_whole_claims(parts)
         state.batches.last_claims[command.rank] = (
             command.claim_index,
             [s.sample_id for s in samples],

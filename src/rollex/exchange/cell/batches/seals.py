@@ -14,6 +14,7 @@ from rollex.exchange.cell.batches.credits import credit_samples
 from rollex.exchange.cell.batches.rewards import compute_statistics, is_split, record_rewards
 from rollex.exchange.cell.batches.signal_gaps import record_signal
 from rollex.exchange.cell.batches.state import AbortAction
+from rollex.exchange.cell.batches.whole_claims import take_whole_claims
 from rollex.exchange.cell.lifecycle import (
     CLAIMED,
     EXCLUDED,
@@ -39,7 +40,7 @@ from rollex.protocol.commands import ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch
 from rollex.protocol.records import Ban
-from rollex.protocol.samples import Sample
+from rollex.protocol.samples import GroupStatistics, Sample
 from rollex.protocol.segments import count_tokens_below
 
 # Ticks consume the rest of a larger batch, so that the learner does not wait for the bookkeeping.
@@ -58,11 +59,18 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
             Reason.CONFLICT if batch_id.step < state.version else Reason.UNAVAILABLE,
             f"the batch is for step {batch_id.step}, but the cell's open step is {state.version}",
         )
-    batch, samples = select_batch(state, request)
-    state.batches.prepared_batches[batch_id] = batch
-    batch.reexecuted_ids = [sample.sample_id for sample in samples if sample.is_reexecuted]
-    batch.forwarded_ban_count = state.forwarded_ban_count
+    batch = BatchContents([], {}, forwarded_ban_count=state.forwarded_ban_count)
+    whole_claims, other_ids = take_whole_claims(state, request)
+    for group, claim in whole_claims:
+        batch.sample_ids += claim.sample_ids
+        batch.reexecuted_ids += claim.reexecuted_ids
+        batch.statistics[group.group_id] = claim.statistics
+    # Before the others are selected, since they may repeat these.
     state.batches.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
+    parts = select_members(state, request, other_ids, batch.statistics)
+    add_baselines(state, batch, whole_claims, parts)
+    _add_members(state, batch, [sample for _, members in parts for sample in members])
+    state.batches.prepared_batches[batch_id] = batch
     return PreparedPart(**asdict(batch), ban_count=len(state.bans))
 
 
@@ -136,10 +144,18 @@ def get_batch(state: CellState, query: GetBatch) -> StoredBatch:
     return StoredBatch(records, batch.statistics, batch.baselines)
 
 
-def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents, list[Sample]]:
-    """Return the requested samples that may be trained on. The others stop being claimed."""
+def select_members(
+    state: CellState,
+    request: SealRequest,
+    sample_ids: list[int],
+    statistics: dict[int, GroupStatistics],
+) -> list[GroupPart]:
+    """Return those of `sample_ids` that may be trained on, and add their groups to `statistics`.
+
+    The others stop being claimed.
+    """
     claimed = list_claimed_samples(
-        state, [*dict.fromkeys(request.sample_ids + request.unreadable_sample_ids)]
+        state, [*dict.fromkeys(sample_ids + request.unreadable_sample_ids)]
     )
     # Expiry is incremental, so the version is tested here.
     claimed = state.select_fresh(claimed)
@@ -152,9 +168,9 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
     if state.verification.suspicions:
         # A batch that was aborted after the suspicion has made its samples verified again.
         hold_suspected_samples(state, claimed)
-    selected: list[Sample] = []
-    statistics, parts, excess_count = {}, [], count_excess_waiting_samples(state)
+    parts, excess_count = [], count_excess_waiting_samples(state)
     for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):
+        group.whole_claim = None
         if group.contested_ids and len(members) < group.unfinished_count:
             members = _withhold_contested_samples(state, group, members, request)
         baseline = compute_statistics(state, group, members)
@@ -166,18 +182,9 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
             verify_samples(state, members)
             excess_count = count_excess_waiting_samples(state)
         elif members:
-            selected += members
             parts.append((group, members))
             statistics[group.group_id] = baseline
-    context_token_counts = {
-        sample.sample_id: count_tokens_below(sample.segments, state.min_version)
-        for sample in selected
-        if sample.version < state.min_version
-    }
-    sample_ids = [sample.sample_id for sample in selected]
-    batch = BatchContents(sample_ids, statistics, context_token_counts)
-    add_baselines(state, batch, parts)
-    return batch, selected
+    return parts
 
 
 def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int]) -> None:
@@ -188,6 +195,18 @@ def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int])
         record_signal(state, group, members, batch)
     consume_members(state, parts, samples)
     credit_samples(state, samples)
+
+
+def _add_members(state: CellState, batch: BatchContents, samples: list[Sample]) -> None:
+    sample_ids = [sample.sample_id for sample in samples]
+    batch.sample_ids += sample_ids
+    batch.reexecuted_ids += [sample.sample_id for sample in samples if sample.is_reexecuted]
+    batch.context_token_counts = {
+        sample.sample_id: count_tokens_below(sample.segments, state.min_version)
+        for sample in samples
+        if sample.version < state.min_version
+    }
+    state.batches.prepared_ids |= dict.fromkeys(sample_ids, AbortAction.RELEASE)
 
 
 def _complete_batch(state: CellState, batch_id: BatchId) -> None:

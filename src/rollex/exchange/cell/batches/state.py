@@ -24,6 +24,16 @@ class FirstPart(Struct, array_like=True, gc=False):
     companions: GroupStatistics
 
 
+class WholeClaim(Struct, array_like=True, gc=False):
+    """All members of a group, as of the claim that took them together."""
+
+    sample_ids: list[int]
+    rewards: list[float | None]
+    reexecuted_ids: list[int]
+    min_version: int
+    statistics: GroupStatistics
+
+
 class AbortAction(IntEnum):
     """What happens to a prepared sample if its batch is aborted, in order of precedence."""
 

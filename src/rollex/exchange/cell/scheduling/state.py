@@ -4,7 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct, field
 
-from rollex.exchange.cell.batches.state import FirstPart
+from rollex.exchange.cell.batches.state import FirstPart, WholeClaim
 from rollex.exchange.tables import IdSet
 from rollex.protocol.records import (
     WorkerError,
@@ -121,6 +121,8 @@ class Group(Struct, array_like=True, gc=False):
     first_part: FirstPart | None = None
     # Like `reported_failures`, for leases that aged out while the fleet's samples were long.
     age_outs: TaskWorkerPairs = ()
+    # Valid while `claimed_count` equals its number of samples. None once a member is prepared.
+    whole_claim: WholeClaim | None = None
 
 
 class Gateway(Struct, array_like=True):

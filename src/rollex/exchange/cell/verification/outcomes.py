@@ -3,6 +3,7 @@
 from itertools import takewhile
 
 from rollex.exchange.cell.bans import ban_worker
+from rollex.exchange.cell.batches.whole_claims import discard_whole_claim
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, EXPIRED, REJECTED
 from rollex.exchange.cell.scheduling.leases import discard_sample
@@ -43,7 +44,7 @@ def pass_rescores(state: CellState, passed: list[tuple[int, Check, Verdict | Vot
     for sample_id, check, vote in passed:
         worker, sample = workers[check.worker_id], get_sample(sample_id)
         if sample is not None and sample.state is not ACKNOWLEDGED:
-            sample = find_unsealed_sample(state, sample_id)
+            sample = _find_changeable_sample(state, sample_id)
         if sample is None or sample.reward is not None or check.is_suspected:
             released.append(worker)
         if sample is None:
@@ -71,7 +72,7 @@ def pass_audit(state: CellState, sample_id: int, check: Check) -> Worker:
     if worker.probation_remaining:
         worker.probation_remaining -= 1
     state.totals.reexecuted_count += 1
-    if (sample := find_unsealed_sample(state, sample_id)) is not None:
+    if (sample := _find_changeable_sample(state, sample_id)) is not None:
         sample.is_reexecuted = True
     return worker
 
@@ -134,6 +135,14 @@ def end_overdue_checks(state: CellState, oldest_kept_version: int) -> None:
         for sample_id, check in list(overdue):
             if get_check_sample(state, sample_id, check).version < oldest_kept_version:
                 end_undecided_check(state, is_audit, sample_id, UndecidedCause.DEADLINE)
+
+
+def _find_changeable_sample(state: CellState, sample_id: int) -> Sample | None:
+    """Like `find_unsealed_sample`, for a caller that records the result of a check in it."""
+    sample = find_unsealed_sample(state, sample_id)
+    if sample is not None and sample.state is CLAIMED:
+        discard_whole_claim(state, sample)
+    return sample
 
 
 def _record_undecided_check(
