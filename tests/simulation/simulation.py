@@ -58,6 +58,7 @@ def run_seed(
     with (
         use_small_pages(),
         mock.patch("rollex.exchange.cell.batches.seals.SAMPLES_PER_COMMIT", 1),
+        mock.patch("rollex.exchange.cell.batches.seals.MIN_BURST_SAMPLES", 3),
         contextlib.ExitStack() as stack,
         mock.patch("rollex.exchange.clients.MAX_CLIENT_COUNT", max_client_count),
     ):

@@ -1,8 +1,10 @@
 """The bounds of one tick's maintenance."""
 
 import msgspec
+import pytest
 
 from rollex.exchange.blobs import BlobState
+from rollex.exchange.cell.batches import seals
 from rollex.protocol.commands import Tick, decode_command
 from rollex.protocol.limits import CHECK_LEASE_MS
 from rollex.protocol.queries import ReadSamples
@@ -67,6 +69,25 @@ def test_bundle_is_unpinned_once_for_all_batches_of_a_checkpoint():
     check_invariants(harness.state)
     assert count_busy_ticks(harness, 16) == 0
     assert harness.state.blobs.get_state(digest) is BlobState.KEPT
+
+
+@pytest.mark.parametrize("gap_ms", [100, 300])
+def test_consumption_waits_for_a_burst_of_seals_but_not_beyond_an_eighth_of_the_step(
+    monkeypatch, gap_ms
+):
+    monkeypatch.setattr(seals, "MIN_BURST_SAMPLES", 1)
+    harness = Harness(group_size=1)
+    harness.add_volunteer().submit_samples(50)
+    harness.verify_all()
+    harness.advance_time(3)
+    counts, burst_end_ms = harness.state.state_counts, harness.time_ms + 750
+    assert burst_end_ms - harness.state.batches.step.started_at_ms == 30_000 / 8
+    for sealed_count in range(1, 11):
+        harness.consume(max_count=1)
+        harness.advance_time(gap_ms / 1000)
+        is_deferred = gap_ms == 100 and harness.time_ms < burst_end_ms
+        assert counts[SampleState.CONSUMED] == (0 if is_deferred else sealed_count)
+        check_invariants(harness.state)
 
 
 def test_limit_bounds_the_expiry_of_sessions():

@@ -36,8 +36,9 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= timeouts.expire_assignments(state, 2 * limit)
     delays.update_delays(state)
     offers.update_unassignable_tasks(state)
-    has_more_work |= seals.consume_committed_samples(state, limit)
-    has_more_work |= archive.release_covered_batches(state, limit)
+    if not seals.is_seal_burst(state):
+        has_more_work |= seals.consume_committed_samples(state, limit)
+        has_more_work |= archive.release_covered_batches(state, limit)
     has_more_work |= admission.enforce_retention(state, 2 * limit)
     compaction.skip_evicted_pages(state, limit)
     expire_stagings(state)

@@ -45,6 +45,11 @@ from rollex.protocol.segments import count_tokens_below
 
 # Ticks consume the rest of a larger batch, so that the learner does not wait for the bookkeeping.
 SAMPLES_PER_COMMIT = 128
+# A burst of seals has left this many samples unconsumed, with commits at most this far apart, and
+# within this share of the step.
+MIN_BURST_SAMPLES = 4096
+_MAX_BURST_GAP_MS = 250
+_MAX_BURST_SHARE_OF_STEP = 1 / 8
 
 
 def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
@@ -88,6 +93,20 @@ def resolve_all_batches(state: CellState, committed_ids: Container[BatchId]) -> 
     for batch_id in list(state.batches.prepared_batches):
         (_complete_batch if batch_id in committed_ids else abort_batch)(state, batch_id)
     consume_committed_samples(state, sys.maxsize)
+
+
+def is_seal_burst(state: CellState) -> bool:
+    """Return whether the learner is sealing a whole step at once, so that bookkeeping should wait.
+
+    The rest of the step suffices for it, also if the learner goes on sealing (journal/step-end.md).
+    """
+    batches, time_ms = state.batches, state.time_ms
+    max_duration_ms = _MAX_BURST_SHARE_OF_STEP * state.scheduling.step_duration_ms
+    return (
+        len(batches.prepared_ids) >= MIN_BURST_SAMPLES
+        and time_ms - batches.last_commit_at_ms < _MAX_BURST_GAP_MS
+        and time_ms - batches.step.started_at_ms < max_duration_ms
+    )
 
 
 def consume_committed_samples(state: CellState, limit: int) -> bool:
@@ -215,7 +234,9 @@ def _complete_batch(state: CellState, batch_id: BatchId) -> None:
         state.samples[sample_id].context_token_count = token_count
         increment_count(state.totals.lost_token_counts, "context", token_count)
     state.batches.consumed_offsets[batch_id] = 0
-    consume_committed_samples(state, SAMPLES_PER_COMMIT)
+    state.batches.last_commit_at_ms = state.time_ms
+    if not is_seal_burst(state):
+        consume_committed_samples(state, SAMPLES_PER_COMMIT)
     record_backlog(state)
 
 

@@ -87,6 +87,7 @@ class BatchState(Struct):
     # Those of them that are not wholly CONSUMED yet, with the number of samples that are.
     # The others stay in `prepared_ids`.
     consumed_offsets: dict[BatchId, int] = {}
+    last_commit_at_ms: int = 0
 
     step: OpenStep = field(default_factory=OpenStep)
     step_summaries: list[StepSummary] = []
