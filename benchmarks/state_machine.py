@@ -99,7 +99,12 @@ LOADS = {
 }
 # With the operations of 30 gateway processes, and disks that hold three steps.
 LOADS["per-step"] = replace(
-    LOADS["registry"], operations_per_intake=7, disk_limit_mb=22_000, is_per_step=True
+    LOADS["registry"],
+    operations_per_intake=7,
+    disk_limit_mb=22_000,
+    warm_up_ms=180_000,
+    duration_ms=241_000,
+    is_per_step=True,
 )
 
 
