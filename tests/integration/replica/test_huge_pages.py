@@ -72,7 +72,7 @@ def test_only_a_busy_or_large_process_is_collapsed(
     assert libc.madvise.called == is_collapsed
 
 
-def test_collapser_takes_a_fifth_of_the_time_and_pauses_between_passes(monkeypatch):
+def test_collapser_takes_a_fifth_of_the_time_and_repeats_only_new_ranges(monkeypatch):
     clock, call_times_ms = Mock(time_ms=0), []
     clock.monotonic = clock.process_time = lambda: clock.time_ms / 1000
 
@@ -84,9 +84,11 @@ def test_collapser_takes_a_fifth_of_the_time_and_pauses_between_passes(monkeypat
     monkeypatch.setattr(huge_pages, "_libc", Mock(madvise=collapse_range))
     monkeypatch.setattr(huge_pages, "are_huge_pages_allowed", lambda: True)
     monkeypatch.setattr(huge_pages, "_has_child_process", lambda: False)
-    monkeypatch.setattr(huge_pages, "_list_heap_ranges", lambda: [0] * 3)
+    monkeypatch.setattr(huge_pages, "_list_heap_ranges", lambda: range(3 + (clock.time_ms > 2000)))
     collapser = huge_pages.HeapCollapser()
-    while clock.time_ms < 3000:
+    while clock.time_ms < 32_000:
         clock.time_ms += 1
         collapser.collapse_next_range()
-    assert call_times_ms == pytest.approx([1000, 1050, 1100, 2100, 2150, 2200], abs=5)
+    assert call_times_ms == pytest.approx(
+        [1000, 1050, 1100, 2100, 31_100, 31_150, 31_200, 31_250], abs=40
+    )

@@ -16,6 +16,9 @@ HUGE_PAGE_BYTES = 2 * 2**20
 MIN_HEAP_BYTES = 128 * 2**20
 MIN_CPU_SHARE = 0.5
 PASS_INTERVAL_S = 1.0
+# A call takes about 0.3 ms for a range that is huge already. So a pass covers only new ranges,
+# except after a fork or this interval, in which freed arenas may have split some.
+FULL_PASS_INTERVAL_S = 30.0
 # Copying one range pauses the process for 1 to 10 ms.
 MAX_TIME_SHARE = 0.2
 
@@ -30,6 +33,9 @@ class HeapCollapser:
         self._addresses: list[int] = []
         self._listed_at, self._listed_cpu_s = time.monotonic(), time.process_time()
         self._due_at = self._listed_at + PASS_INTERVAL_S
+        self._covered_addresses: set[int] = set()
+        self._full_pass_at = self._listed_at
+        os.register_at_fork(after_in_parent=self._covered_addresses.clear)
 
     def collapse_next_range(self) -> None:
         """Call it between jobs. It does nothing while a child shares the heap's pages."""
@@ -49,7 +55,14 @@ class HeapCollapser:
         cpu_s, addresses = time.process_time(), _list_heap_ranges()
         is_busy = cpu_s - self._listed_cpu_s >= MIN_CPU_SHARE * (now - self._listed_at)
         self._listed_at, self._listed_cpu_s = now, cpu_s
-        return addresses if is_busy or len(addresses) * HUGE_PAGE_BYTES >= MIN_HEAP_BYTES else []
+        if not is_busy and len(addresses) * HUGE_PAGE_BYTES < MIN_HEAP_BYTES:
+            return []
+        if now >= self._full_pass_at:
+            self._covered_addresses.clear()
+            self._full_pass_at = now + FULL_PASS_INTERVAL_S
+        addresses = [address for address in addresses if address not in self._covered_addresses]
+        self._covered_addresses.update(addresses)
+        return addresses
 
 
 def are_huge_pages_allowed() -> bool:
