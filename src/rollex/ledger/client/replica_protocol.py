@@ -35,6 +35,8 @@ class Method(IntEnum):
     READ_FILE = 10
     # The body replaces the node's file of the checkpoints that backups need.
     WRITE_CHECKPOINT_RECORD = 11
+    # Takes a chunk index. Gives the description of the node's current snapshot, and that chunk.
+    READ_SNAPSHOT_CHUNK = 12
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.

@@ -25,7 +25,8 @@ class ChecksumComparison:
         # that is wrong, so nothing that depends on its state may leave it.
         self.disputed_index: int | None = None
         self._peer_checksums: dict[int, Checksums] = {}
-        self._confirmed_index = 0
+        # The last index at which a peer agrees.
+        self.confirmed_index = 0
 
     def add_own_checksums(self, checksums: Checksums) -> None:
         self.own_checksums |= checksums
@@ -42,10 +43,10 @@ class ChecksumComparison:
                 for checksums in self._peer_checksums.values()
                 if index in checksums
             ]
-            if index <= self._confirmed_index or not others:
+            if index <= self.confirmed_index or not others:
                 continue
             if checksum in others:
-                self._confirmed_index = index
+                self.confirmed_index = index
                 continue
             self.disputed_index = index
             if others.count(others[0]) > 1:

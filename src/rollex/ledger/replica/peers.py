@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from rollex.consensus.config import Config
+from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import Append, FetchReply, Message, SnapshotChunk
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.replica.divergence import Checksums
@@ -27,6 +28,7 @@ T = TypeVar("T")
 
 _decoder: "msgspec.msgpack.Decoder[Message]" = msgspec.msgpack.Decoder(Message)
 _checksums_decoder = msgspec.msgpack.Decoder(tuple[int, Checksums])
+_chunk_decoder = msgspec.msgpack.Decoder(tuple[Snapshot, bytes])
 _status_decoder = msgspec.msgpack.Decoder(NodeStatus)
 
 
@@ -98,6 +100,13 @@ class Peers:
         replies = await self._call_peers(Method.GET_CHECKSUMS, _checksums_decoder, CALL_TIMEOUT_S)
         self.round_trip_s = min((duration_s for _, duration_s in replies), default=None)
         return dict(reply for reply, _ in replies)
+
+    async def fetch_snapshot_chunk(
+        self, peer_index: int, chunk_index: int
+    ) -> tuple[Snapshot, bytes]:
+        client, body = self._clients[peer_index], msgspec.msgpack.encode(chunk_index)
+        reply = await client.call(Method.READ_SNAPSHOT_CHUNK, body, timeout_s=CALL_TIMEOUT_S)
+        return decode_message(_chunk_decoder, reply)
 
     def receive_message(self, request: Request) -> Message:
         message = decode_peer_message(request.body)

@@ -190,6 +190,7 @@ class _Replica:
             self._core,
             storage.snapshots,
             applier,
+            self._peers,
             self._persistence.snapshot_thread,
             options.min_snapshot_interval_bytes,
         )
@@ -210,6 +211,7 @@ class _Replica:
             Method.TRUST_DISK: self._handle_trust_disk,
             Method.PEER_MESSAGE: self._handle_peer_message,
             Method.GET_CHECKSUMS: self._handle_get_checksums,
+            Method.READ_SNAPSHOT_CHUNK: self._snapshots.handle_read_chunk,
             Method.LIST_FILES: partial(files.handle_list_files, self._options.directory),
             Method.READ_FILE: partial(files.handle_read_file, self._options.directory),
             FEED_METHOD: self._handle_feed,

@@ -1,11 +1,16 @@
-"""When a replica takes a snapshot. A forked child of the applier encodes the state."""
+"""When a replica takes a snapshot. A forked child of the applier encodes the state.
+
+Copy-on-write then saturates an applier with a large state for seconds. Only the leader's delays
+clients, so a leader copies a follower's snapshot instead (journal/step-end.md).
+"""
 
 import asyncio
 import logging
-import math
 import time
+from collections.abc import Iterable
 from concurrent import futures
 
+import msgspec
 from msgspec.structs import replace
 
 from rollex.consensus.log import Snapshot
@@ -17,8 +22,12 @@ from rollex.ledger.replica.applier_client import (
     read_snapshot_chunks,
 )
 from rollex.ledger.replica.core import MAX_SNAPSHOT_DEFERRAL, ReplicaCore
-from rollex.protocol.errors import CorruptDataError
+from rollex.ledger.replica.peers import CALL_TIMEOUT_S, Peers
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, UnavailableError
+from rollex.protocol.limits import Natural
 from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
+from rollex.transport.server import Request
 
 POLL_INTERVAL_S = 0.1
 RETRY_INTERVAL_S = 2.0
@@ -27,11 +36,14 @@ RETRY_INTERVAL_S = 2.0
 EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
 MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
-# A fork slows an applier with a large state for seconds, and only the leader's delays clients. So
-# a leader defers snapshots for this long, which also bounds the log that a restart applies.
-LARGE_SNAPSHOT_BYTES = 16 * 2**20
-LEADER_SNAPSHOT_PAUSE_S = 30.0
+# The size of a snapshot and the log after it, from which the state counts as large.
+LARGE_STATE_BYTES = 16 * 2**20
+# A copy waits this many times as long as each chunk took, which leaves the link to replication.
+_CHUNK_PAUSE_FACTOR = 2
+_COPY_RETRY_INTERVAL_S = 1.0
+_COPY_TIMEOUT_S = 30.0
 
+_index_decoder = msgspec.msgpack.Decoder(Natural)
 _logger = logging.getLogger(__name__)
 
 
@@ -43,6 +55,7 @@ class Snapshots:
         core: ReplicaCore,
         files: SnapshotFiles,
         applier: ApplierClient,
+        peers: Peers,
         executor: futures.Executor,
         min_interval_bytes: int,
     ) -> None:
@@ -50,11 +63,11 @@ class Snapshots:
         self._state = core.node.state
         self._files = files
         self._applier = applier
+        self._peers = peers
         self._executor = executor
         self._min_interval_bytes = min_interval_bytes
         self._corrupt_snapshot: Snapshot | None = None
         self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
-        self._written_at = -math.inf
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
 
     @property
@@ -71,6 +84,21 @@ class Snapshots:
         data = self._read_chunk(message.snapshot, message.chunk_index)
         return None if data is None else replace(message, data=data)
 
+    def handle_read_chunk(self, request: Request) -> None:
+        """Serve only a snapshot after which a peer has confirmed this node's state checksum."""
+        snapshot, chunk_index = (
+            self._state.log.snapshot,
+            decode_message(_index_decoder, request.body),
+        )
+        is_confirmed = snapshot.index <= self._core.comparison.confirmed_index
+        is_servable = is_confirmed and chunk_index < snapshot.chunk_count
+        if not is_servable or (data := self._read_chunk(snapshot, chunk_index)) is None:
+            raise RefusedError(
+                Reason.UNAVAILABLE,
+                f"chunk {chunk_index} of snapshot {snapshot.index} is unavailable",
+            )
+        request.reply(msgspec.msgpack.encode((snapshot, data)))
+
     async def run(self) -> None:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -86,34 +114,81 @@ class Snapshots:
                 _logger.error("cannot write a snapshot: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
-    def _compute_log_limit_bytes(self) -> int:
-        # In proportion to the snapshot's size, which bounds write amplification.
-        limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
-        leader, now = self._core.node.leader, time.monotonic()
-        if leader is not None and leader.is_sending_snapshot:
-            return limit_bytes
-        is_large = self.snapshot_bytes >= LARGE_SNAPSHOT_BYTES
-        if leader is not None and is_large and now < self._written_at + LEADER_SNAPSHOT_PAUSE_S:
-            return MAX_SNAPSHOT_DEFERRAL * limit_bytes
-        if now >= self._early_snapshot_at:
-            return min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
-        return limit_bytes
-
     async def _update_snapshot(self) -> None:
-        core = self._core
-        is_corrupt = self._corrupt_snapshot == self._state.log.snapshot
-        if not core.is_snapshot_due(0 if is_corrupt else self._compute_log_limit_bytes()):
+        core, leader = self._core, self._core.node.leader
+        if self._corrupt_snapshot == self._state.log.snapshot:
+            if core.is_snapshot_due(0):
+                await self._fork_snapshot()
+            return
+        # In proportion to the snapshot's size, which bounds write amplification.
+        due_bytes = limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
+        is_sending = leader is not None and leader.is_sending_snapshot
+        if time.monotonic() >= self._early_snapshot_at and not is_sending:
+            due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
+        if not core.is_snapshot_due(due_bytes):
+            return
+        if leader is None or self.snapshot_bytes + core.count_log_bytes() < LARGE_STATE_BYTES:
+            await self._fork_snapshot()
             return
         started_at = time.monotonic()
+        if await self._copy_snapshot():
+            return
+        is_overdue = core.count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * limit_bytes
+        if is_overdue and core.is_snapshot_due(limit_bytes):
+            await self._fork_snapshot()
+        else:
+            await asyncio.sleep(max(_COPY_RETRY_INTERVAL_S, time.monotonic() - started_at))
+
+    async def _fork_snapshot(self) -> None:
+        started_at = time.monotonic()
         chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe(self._timeout_s))
-        snapshot, job = core.start_snapshot()
+        snapshot, job = self._core.start_snapshot()
         self._applier.send_job(job)
+        await self._store_snapshot(snapshot, chunks, started_at)
+
+    async def _copy_snapshot(self) -> bool:
+        """Store the followers' newest snapshot, and return whether that succeeded."""
+        statuses = await self._peers.list_statuses(CALL_TIMEOUT_S)
+        for status in sorted(statuses, key=lambda status: -status.snapshot_index):
+            log, index = self._state.log, status.snapshot_index
+            if not log.snapshot.index < index <= self._core.jobs.sent_index:
+                continue
+            snapshot = log.describe_snapshot(index)
+            try:
+                async with asyncio.timeout(_COPY_TIMEOUT_S):
+                    chunks = await self._fetch_chunks(status.node_index, snapshot)
+            except (RefusedError, UnavailableError, TimeoutError) as error:
+                _logger.debug("cannot copy the snapshot of node %d: %r", status.node_index, error)
+                continue
+            await self._store_snapshot(snapshot, chunks, time.monotonic())
+            _logger.info("copied the snapshot at index %d from node %d", index, status.node_index)
+            return True
+        return False
+
+    async def _fetch_chunks(self, peer_index: int, snapshot: Snapshot) -> list[bytes]:
+        """`snapshot` is that of this node's log, without its chunk count."""
+        leader, chunks, chunk_count = self._core.node.leader, list[bytes](), 1
+        while len(chunks) < chunk_count:
+            started_at = time.monotonic()
+            served, chunk = await self._peers.fetch_snapshot_chunk(peer_index, len(chunks))
+            # Under another leader, the peer may have received other bytes for the same index.
+            has_same_term = leader is not None and self._core.node.leader is leader
+            if replace(served, chunk_count=0) != snapshot or not has_same_term:
+                raise UnavailableError(f"the term or the snapshot {snapshot.index} has changed")
+            chunks.append(chunk)
+            chunk_count = served.chunk_count
+            await asyncio.sleep(_CHUNK_PAUSE_FACTOR * (time.monotonic() - started_at))
+        return chunks
+
+    async def _store_snapshot(
+        self, snapshot: Snapshot, chunks: Iterable[bytes], started_at: float
+    ) -> None:
         chunk_count = await asyncio.get_running_loop().run_in_executor(
             self._executor, self._files.write_snapshot, snapshot.index, chunks
         )
-        self._written_at = time.monotonic()
-        pause_s = (self._written_at - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
-        self._early_snapshot_at = self._written_at + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
+        now = time.monotonic()
+        pause_s = (now - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
+        self._early_snapshot_at = now + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:

@@ -1,0 +1,68 @@
+"""A leader with a large state copies a follower's snapshot, because a fork would delay clients."""
+
+import logging
+
+import pytest
+
+from rollex.ledger.replica import applier, snapshots
+from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.peers import Peers
+from tests.support.stores import NODE_INDEXES
+
+
+@pytest.fixture
+def leader_forks(monkeypatch):
+    """The log index of each snapshot that a leader has forked for."""
+    indexes, start_snapshot = [], ReplicaCore.start_snapshot
+
+    def record_fork(core):
+        if core.node.leader is not None:
+            indexes.append(core.jobs.sent_index)
+        return start_snapshot(core)
+
+    monkeypatch.setattr(ReplicaCore, "start_snapshot", record_fork)
+    monkeypatch.setattr(snapshots, "LARGE_STATE_BYTES", 0)
+    # The limit of the log then stays at `min_snapshot_interval_bytes`.
+    monkeypatch.setattr(snapshots.Snapshots, "snapshot_bytes", 0)
+    return indexes
+
+
+async def test_leader_restarts_from_a_copied_snapshot(ledger, leader_forks, monkeypatch, caplog):
+    monkeypatch.setattr(snapshots, "MAX_SNAPSHOT_DEFERRAL", 10**6)
+    caplog.set_level(logging.INFO, snapshots.__name__)
+    await ledger.write_invites(2 * applier.CHECKSUM_INTERVAL)
+    leader_index, follower_index, _ = await ledger.list_nodes()
+    # Followers take no further snapshot, so that a checksum comes to follow their last.
+    await ledger.wait_for_status(follower_index, lambda s: s.snapshot_index)
+    is_snapshot_due = ReplicaCore.is_snapshot_due
+    monkeypatch.setattr(
+        ReplicaCore,
+        "is_snapshot_due",
+        lambda core, limit: core.node.leader is not None and is_snapshot_due(core, limit),
+    )
+    await ledger.write_invites(2 * applier.CHECKSUM_INTERVAL)
+    status = await ledger.wait_for_status(leader_index, lambda s: s.snapshot_index)
+    assert "copied the snapshot" in caplog.text
+    assert not leader_forks
+    await ledger.stop(*NODE_INDEXES)
+    ledger.start(*NODE_INDEXES)
+    await ledger.list_nodes()
+    restarted = await ledger.wait_for_status(leader_index, bool)
+    assert restarted.snapshot_index >= status.snapshot_index
+    await ledger.check_invites()
+
+
+async def test_leader_forks_while_no_checksum_confirms_a_snapshot(
+    ledger, leader_forks, monkeypatch, caplog
+):
+    async def fetch_no_checksums(_peers):
+        return {}
+
+    monkeypatch.setattr(Peers, "fetch_checksums", fetch_no_checksums)
+    caplog.set_level(logging.INFO, snapshots.__name__)
+    leader_index, *follower_indexes = await ledger.list_nodes()
+    await ledger.write_invites(2 * applier.CHECKSUM_INTERVAL)
+    for index in (*follower_indexes, leader_index):
+        await ledger.wait_for_status(index, lambda s: s.snapshot_index)
+    assert leader_forks
+    assert "copied the snapshot" not in caplog.text
