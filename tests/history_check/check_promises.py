@@ -77,7 +77,13 @@ WORKER_OPTIONS = {
     "faulty_problems": {"faulty_problem_interval": 8},
     "episodes": {"has_episodes": True},
 }
-RUN_CHANGES = "restore", "new_run", "from_version", "end_then_from_version", "add_cell"
+# The options of `Scenario.restore_backup` for each kind of restore.
+RESTORES = {
+    "restore": {},
+    "restore_with_live_gateway": {"surviving_names": ["gateway-0-0"]},
+    "restore_without_gateways": {"kills_all_gateways": True},
+}
+RUN_CHANGES = *RESTORES, "new_run", "from_version", "end_then_from_version", "add_cell"
 # A checkpoint this many versions old precedes both snapshots of the weights that the ledger keeps.
 OLD_CHECKPOINT_AGE = 34
 
@@ -120,13 +126,13 @@ async def change_run(scenario, fleet, injector, kind):
             await scenario.add_cell()
             await injector.copy_disks()
             return
-        if kind == "restore":
+        if kind in RESTORES:
             while not scenario.backups:
                 await scenario.create_backup()
             await scenario.read_acknowledged_records()
             if "damage_disk" in injector.fault_names:
                 await injector.lose_two_disks()
-            await scenario.restore_backup(random.choice(scenario.backups[-2:]))
+            await scenario.restore_backup(random.choice(scenario.backups[-2:]), **RESTORES[kind])
             await injector.copy_disks()
             return
     if kind == "new_run":
@@ -216,7 +222,7 @@ async def record_history(arguments, directory):
                 if change:
                     with injector.record_fault(change):
                         call = change_run(scenario, fleet, injector, change)
-                        is_run_new = change not in ("restore", "add_cell")
+                        is_run_new = change not in (*RESTORES, "add_cell")
                         has_faults = is_run_new and arguments.faults_during_run_new
                         await (injector.run_during_faults(call) if has_faults else call)
                     if change == "add_cell":

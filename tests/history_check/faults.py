@@ -93,6 +93,11 @@ def list_node_processes(cell_index, *node_indexes):
     return [f"{role}-{cell_index}-{i}" for i in node_indexes for role in ("replica", "store")]
 
 
+def reconnects_often(worker):
+    """Whether `worker` reconnects every 10 to 60 s."""
+    return not isinstance(worker, RacingWorker) and worker.silence_timeout_s == SILENCE_TIMEOUT_S
+
+
 class FaultInjector:
     def __init__(self, scenario, fault_names):
         self.scenario, self.cluster, self.fault_names = scenario, scenario.cluster, fault_names
@@ -513,7 +518,10 @@ class FaultInjector:
 
 
 class Fleet:
-    """Keeps the number of workers constant under churn and bans, and sends operator commands."""
+    """Keeps the number of workers constant under churn and bans, and sends operator commands.
+
+    `worker_count` counts those that reconnect often. Workers with long connections are additional.
+    """
 
     def __init__(self, scenario, worker_count, invites, generation_s, actions, worker_options=()):
         self.scenario, self.worker_count, self.invites = scenario, worker_count, invites
@@ -549,15 +557,16 @@ class Fleet:
         scenario = self.scenario
         while True:
             active = [worker for worker in scenario.workers if not worker.is_banned]
+            excess_count = sum(map(reconnects_often, active)) - self.worker_count
             banned = [worker for worker in scenario.workers if worker.is_banned]
             forger_count = sum(
                 w.forgery_kind not in (None, "doubtful", "observation") for w in active
             )
-            for index in range(self.worker_count - len(active)):
+            for index in range(-excess_count):
                 self.start_worker(is_forger=forger_count + index < 4)
             await asyncio.sleep(1)
             await scenario.stop_workers(*random.sample(banned, max(0, len(banned) - 12)))
-            if active and (len(active) > self.worker_count or random.random() < 0.15):
+            if active and (excess_count > 0 or random.random() < 0.15):
                 await scenario.stop_workers(random.choice(active))
 
     async def delay_lift(self, worker):

@@ -436,12 +436,18 @@ class Scenario:
                 {"path": path, "run_id": run_id, "kept_versions": kept_versions, **times}
             )
 
-    async def restore_backup(self, backup):
+    async def restore_backup(self, backup, surviving_names=(), kills_all_gateways=False):
         cluster, self.restarts_trainer = self.cluster, False
         await cluster.kill_processes(*cluster.servers, *self.list_trainers())
         # The documents allow for gateways and verifiers that were not stopped.
-        names = [name for name in cluster.roles if name != "gateway-0-0"]
+        names = [name for name in cluster.roles if name not in surviving_names]
         await cluster.kill_processes(*(name for name in names if random.random() < 0.6))
+        if kills_all_gateways:
+            await cluster.kill_processes(*cluster.list_names("gateway"))
+        live_gateways = [
+            name for name in cluster.list_names("gateway") if name in cluster.processes
+        ]
+        self.print_progress(f"gateways that survive the restore: {live_gateways}")
         invoked_at, run_flags = time.monotonic(), []
         for cell_index in range(cluster.cell_count):
             for node_index in range(3):
@@ -453,7 +459,8 @@ class Scenario:
         cluster.start_roles(*cluster.roles)
         await self.wait_for_repair()
         run_id = await self.read_run_id()
-        self.record_event("restore", run_id=run_id, backup=backup, invoked_at=invoked_at)
+        fields = {"backup": backup, "invoked_at": invoked_at, "live_gateways": live_gateways}
+        self.record_event("restore", run_id=run_id, **fields)
         view = (await self.cells[0].ledger.query(GetCellUpdate(1), timeout_s=30)).view
         self.record_event("run_secret", run_id=run_id, secret=view.secret.hex())
         await self.export_kept_checkpoints(backup["kept_versions"])
