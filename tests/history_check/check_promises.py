@@ -82,8 +82,12 @@ RESTORES = {
     "restore": {},
     "restore_with_live_gateway": {"surviving_names": ["gateway-0-0"]},
     "restore_without_gateways": {"kills_all_gateways": True},
+    "restore_from_survivor": {},
 }
-RUN_CHANGES = *RESTORES, "new_run", "from_version", "end_then_from_version", "add_cell"
+NEW_RUNS = "new_run", "from_version", "end_then_from_version"
+RUN_CHANGES = *RESTORES, *NEW_RUNS, "add_cell", "abandon_cell"
+# Without a fault, every replica has each command after this time.
+MAX_REPLICATION_DELAY_S = 10
 # A checkpoint this many versions old precedes both snapshots of the weights that the ledger keeps.
 OLD_CHECKPOINT_AGE = 34
 
@@ -126,13 +130,21 @@ async def change_run(scenario, fleet, injector, kind):
             await scenario.add_cell()
             await injector.copy_disks()
             return
+        if kind == "abandon_cell":
+            await scenario.read_acknowledged_records()
+            await injector.abandon_last_cell()
+            return
         if kind in RESTORES:
             while not scenario.backups:
                 await scenario.create_backup()
             await scenario.read_acknowledged_records()
-            if "damage_disk" in injector.fault_names:
+            run_id, backup = await scenario.read_run_id(), random.choice(scenario.backups[-2:])
+            replicated_at = time.monotonic() - MAX_REPLICATION_DELAY_S
+            if "damage_disk" in injector.fault_names or kind == "restore_from_survivor":
                 await injector.lose_two_disks()
-            await scenario.restore_backup(random.choice(scenario.backups[-2:]), **RESTORES[kind])
+            if kind == "restore_from_survivor":
+                backup = await scenario.create_survivor_backup(run_id, replicated_at) or backup
+            await scenario.restore_backup(backup, **RESTORES[kind])
             await injector.copy_disks()
             return
     if kind == "new_run":
@@ -222,8 +234,7 @@ async def record_history(arguments, directory):
                 if change:
                     with injector.record_fault(change):
                         call = change_run(scenario, fleet, injector, change)
-                        is_run_new = change not in (*RESTORES, "add_cell")
-                        has_faults = is_run_new and arguments.faults_during_run_new
+                        has_faults = change in NEW_RUNS and arguments.faults_during_run_new
                         await (injector.run_during_faults(call) if has_faults else call)
                     if change == "add_cell":
                         scenario.start_task(scenario.observe_cell(len(scenario.cells) - 1))

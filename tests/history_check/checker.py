@@ -157,6 +157,13 @@ class History:
         self.names_by_account = defaultdict(set)
         for event in by_kind["welcome"]:
             self.names_by_account[event["account"]].add(event["name"])
+        self.abandoned_cells = {event["cell"] for event in by_kind["abandonment"]}
+        # The workers that an abandoned cell has admitted.
+        self.abandoned_names = {
+            event["name"]
+            for event in by_kind["welcome"]
+            if event["worker_id"] // WORKER_IDS_PER_CELL in self.abandoned_cells
+        }
         self.batches = group_events(by_kind["batch"], "token", "step")
         self.publications = {}
         for event in by_kind["publish_invoked"]:
@@ -174,6 +181,12 @@ class History:
 
     def report_violation(self, predicate, detail):
         self.violations[predicate].append(detail)
+
+    def is_abandoned(self, sample_id):
+        return sample_id // SAMPLE_IDS_PER_CELL in self.abandoned_cells
+
+    def follows_abandonment(self, at_time):
+        return any(event["started_at"] < at_time for event in self.events["abandonment"])
 
     def is_near_fault(self, at_time, grace_s):
         return any(f["started_at"] < at_time < f["time"] + grace_s for f in self.events["fault"])
@@ -251,19 +264,30 @@ class History:
         self.catch_times = {n: [c["time"] for c in each] for n, each in self.catches.items()}
 
     def may_be_lifted(self, name, start, end):
-        """A restore counts as a lift of the bans that began after its backup did."""
+        """A restore counts as a lift of the bans that began after its backup did.
+
+        So does `cell abandon`, of those that the cell may not have reported.
+        """
         if any(begin < end and start < finish for begin, finish in self.lifts.get(name, ())):
             return True
-        for event in self.events["restore"]:
-            if start < event["time"] and event["invoked_at"] < end:
-                backup = event["backup"]
-                if not any(
-                    catch["time"] < backup["invoked_at"]
-                    and not self.may_be_lifted(name, catch["invoked_at"], backup["returned_at"])
-                    for catch in self.catches.get(name, ())
-                ):
-                    return True
-        return False
+        # Each is the interval of a loss, and that in which the surviving state was copied.
+        losses = [
+            (e["invoked_at"], e["time"], e["backup"]["invoked_at"], e["backup"]["returned_at"])
+            for e in self.events["restore"]
+        ]
+        for event in self.events["abandonment"] if name in self.abandoned_names else ():
+            lost_at = event["started_at"]
+            losses.append((lost_at, event["time"], lost_at - CELL_TIMEOUT_S, lost_at))
+        return any(
+            start < finish
+            and begin < end
+            and not any(
+                catch["time"] < copy_start
+                and not self.may_be_lifted(name, catch["invoked_at"], copy_end)
+                for catch in self.catches.get(name, ())
+            )
+            for begin, finish, copy_start, copy_end in losses
+        )
 
     def find_binding_catch(self, name, before, until):
         """Return a catch that ended before `before`, and that no lift can undo until `until`."""
@@ -282,7 +306,9 @@ class History:
             name, cell = event["name"], event["worker_id"] // WORKER_IDS_PER_CELL
             cells_by_name[event["run_id"], name].add(cell)
             catch = self.find_binding_catch(name, event["invoked_at"], event["time"])
-            if catch and catch["cell"] in (None, cell):
+            is_returning = name in self.abandoned_names and self.follows_abandonment(event["time"])
+            self.counts["admissions_after_abandonment"] += is_returning
+            if catch and (is_returning or catch["cell"] in (None, cell)):
                 self.report_violation("P4b", f"{event} follows {catch}")
         self.counts["moved_workers"] = sum(len(cells) > 1 for cells in cells_by_name.values())
         for event in self.events["ban_read"]:
@@ -315,6 +341,8 @@ class History:
                         self.report_violation("O15", f"{name} is readmitted despite {catch}")
             for name in self.names_by_account[lift["account"]]:
                 is_undone = any(event["time"] > end for event in self.events["restore"])
+                # `cell abandon` repeats a lifted ban too.
+                is_undone |= name in self.abandoned_names
                 causes = self.ban_causes[name]
                 if is_undone or not all(t in account_ban_times and t < start for t in causes):
                     continue
@@ -424,11 +452,12 @@ class History:
                 self.counts["move_reads_with_pending_checks"] += 1
 
     def check_completed_moves(self):
-        """After a move has succeeded, only its destination admits the account, until a restore."""
-        restore_times = [event["invoked_at"] for event in self.events["restore"]]
+        """After a move, only its destination admits the account, until a restore or its loss."""
+        end_times = [event["invoked_at"] for event in self.events["restore"]]
+        end_times += [event["started_at"] for event in self.events["abandonment"]]
         welcomes = group_events(self.events["welcome"], "account")
         for move in (c for c in self.events["command"] if c["action"] == "move" and not c["code"]):
-            end = min((t for t in restore_times if t > move["invoked_at"]), default=math.inf)
+            end = min((t for t in end_times if t > move["invoked_at"]), default=math.inf)
             for event in (e for account in move["arguments"][4:] for e in welcomes[account]):
                 is_elsewhere = (
                     str(event["worker_id"] // WORKER_IDS_PER_CELL) != move["arguments"][3]
@@ -477,6 +506,7 @@ class History:
             if not (
                 event["max_unanswered_s"] > MAX_UNANSWERED_S
                 or self.may_have_moved(name)
+                or (name in self.abandoned_names and self.follows_abandonment(end))
                 or any(start - 60 < caused_at < end for caused_at in self.ban_causes[name])
                 or any(each["invoked_at"] < end and start < each["time"] for each in changes)
             ):
@@ -1101,9 +1131,9 @@ class Run:
     def is_state_justified(self, run, reveal, record, read):
         sample_id, state = reveal["sample_id"], record["state"]
         if state == "consumed":
-            return record["step"] >= self.version or (
-                self.trained.get(sample_id, [None])[0] == record["step"]
-            )
+            is_trained = self.trained.get(sample_id, [None])[0] == record["step"]
+            is_readable = sample_id not in read["unreadable_ids"]
+            return is_readable and (is_trained or record["step"] >= self.version)
         if state == "expired":
             return run is not self or self.possible_window.is_stale(reveal, read["time"])
         if state == "excluded":
@@ -1158,6 +1188,7 @@ class Run:
     def check_reads(self):
         self.records, read_times = {}, {}
         for read in self.events["sample_read"]:
+            self.counts["consumed_payload_reads"] += read.get("consumed_payload_count", 0)
             for sample_id, record in read["records"]:
                 previous = self.records.get(sample_id)
                 if not (record and record["state"] not in ("leased", "committed", "abandoned")):
@@ -1403,7 +1434,7 @@ class Run:
             least, greatest = self.history.runs[run.creation["ended_id"]].compute_credit_bounds()
         accounts = {key: reveal["account"] for key, (_, _, reveal) in self.trained.items()}
         accounts |= {key: self.reveals[key]["account"] for key in self.seals}
-        least = least + Counter(accounts.values())
+        least = least + Counter(v for k, v in accounts.items() if not self.history.is_abandoned(k))
         for call in [] if self.final else self.events["seal_invoked"]:
             if call["step"] >= self.version:
                 accounts |= {key: self.reveals[key]["account"] for key in call["sample_ids"]}
@@ -1415,13 +1446,15 @@ class Run:
         history, rows = self.history, self.final["export"]
         if self.final["version"] != self.version:
             self.report_violation("P3b", f"the final version is {self.final['version']}")
-        if missing_ids := self.acknowledged_at.keys() - self.records.keys():
+        lost_ids = {*filter(history.is_abandoned, {*self.acknowledged_at, *self.trained})}
+        trained_ids = self.trained.keys() - lost_ids
+        if missing_ids := self.acknowledged_at.keys() - self.records.keys() - lost_ids:
             self.report_violation("P1a", f"no record of samples {sorted(missing_ids)[:5]}")
         consumed_ids = {key for key, r in self.records.items() if r["state"] == "consumed"}
-        if difference := consumed_ids ^ self.trained.keys():
+        if difference := (consumed_ids - lost_ids) ^ trained_ids:
             self.report_violation("P3d", f"consumed and trained differ: {sorted(difference)[:5]}")
-        if sorted(row["sample_id"] for row in rows) != sorted(self.trained):
-            self.report_violation("O36", f"{len(rows)} rows for {len(self.trained)} samples")
+        if sorted(row["sample_id"] for row in rows) != sorted(trained_ids):
+            self.report_violation("O36", f"{len(rows)} rows for {len(trained_ids)} samples")
         active = [ban for ban in self.final["bans"] if not ban["is_lifted"]]
         banned_names = {history.names_by_key[ban["public_key"]] for ban in active}
         for row in (row for row in rows if row["sample_id"] in self.trained):
@@ -1439,7 +1472,7 @@ class Run:
                 self.report_violation("O36", detail)
         for first_step, sample_ids in self.final.get("range_exports", ()):
             if sorted(sample_ids) != sorted(
-                k for k, v in self.trained.items() if v[0] >= first_step
+                k for k in trained_ids if self.trained[k][0] >= first_step
             ):
                 self.report_violation("O36", f"the export from step {first_step} has other rows")
         least, greatest = self.compute_credit_bounds()
@@ -1449,7 +1482,9 @@ class Run:
                 detail = f"{name} has {credits.get(name)}; expected {least[name]}..{greatest[name]}"
                 self.report_violation("W7", detail)
         for name in history.catch_times.keys() - banned_names:
-            if catch := history.find_binding_catch(name, self.final["invoked_at"], math.inf):
+            catch = history.find_binding_catch(name, self.final["invoked_at"], math.inf)
+            # An abandoned cell's ban is listed only once its machine has returned.
+            if catch and (name not in history.abandoned_names or catch["cell"] == 0):
                 self.report_violation("P4b", f"`ban list` lacks {name}, caught by {catch}")
 
     def check_ban_reports(self):

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 from proxy import HOST, Link, ProxyEndpoint
@@ -76,7 +77,10 @@ class Cluster:
                     self.links[source, target] = Link(
                         self.ports[target], is_recorded, record_event, call_times, failing_hosts
                     )
-        self.processes, self.listeners = {}, []
+        self.processes, self.listeners = {}, {}
+        # By server, the address of its proxies. A replacement machine gets another one.
+        self.proxy_hosts, self.replacement_count = dict.fromkeys(self.servers, HOST), 0
+        self.configured_cell_count = cell_count
         self.python_path = Path(sys.executable)
         # If True, servers start with the undo journal that a power loss needs.
         self.has_undo_journals = False
@@ -90,9 +94,10 @@ class Cluster:
     def rollex_path(self):
         return self.python_path.with_name("rollex")
 
-    def set_cell_count(self, cell_count):
+    def set_cell_count(self, cell_count, abandoned_count=0):
         """Use only the first `cell_count` of the cells for which ports are reserved."""
         self.cell_count = cell_count
+        self.configured_cell_count = cell_count + abandoned_count
         self.servers = self.list_names("replica") + self.list_names("store")
         self.roles = self.servers + self.list_names("gateway") + self.list_names("verifier")
         self.sources = self.roles + CLIENT_SOURCES
@@ -132,10 +137,14 @@ class Cluster:
         """No disk fault copies or restores it. Deleting it simulates a reboot."""
         return self.directory / f"markers-{cell_index}-{node_index}"
 
+    def get_address(self, source, target):
+        if (source, target) in self.proxy_ports:
+            return f"{self.proxy_hosts[target]}:{self.proxy_ports[source, target]}"
+        return f"{HOST}:{self.ports[target]}"
+
     def write_config(self, source):
         def list_addresses(role, cell):
-            targets = self.list_names(role, cell)
-            return [f"{HOST}:{self.proxy_ports.get((source, t), self.ports[t])}" for t in targets]
+            return [self.get_address(source, target) for target in self.list_names(role, cell)]
 
         role, cell_index, index = parse_name(source)
         values = {
@@ -148,7 +157,7 @@ class Cluster:
                     "store_addresses": list_addresses("store", cell),
                     "gateway_urls": self.list_gateway_urls(cell),
                 }
-                for cell in range(1, self.cell_count)
+                for cell in range(1, self.configured_cell_count)
             ],
             "ledger.replica_addresses": list_addresses("replica", 0),
             "ledger.store_addresses": list_addresses("store", 0),
@@ -164,7 +173,9 @@ class Cluster:
             values[f"admin.{admin_role}_port"] = self.admin_ports[source]
         values |= {f"run.{key}": value for key, value in self.run_settings.items()}
         lines = [f"{key} = {format_toml_value(value)}\n" for key, value in values.items()]
-        self.get_config_path(source).write_text("".join(lines))
+        path = self.get_config_path(source)
+        path.with_suffix(".partial").write_text("".join(lines))
+        path.with_suffix(".partial").rename(path)
 
     def register_policy(self):
         metadata_directory = self.directory / "plugins" / "recording_policy-1.dist-info"
@@ -181,16 +192,48 @@ class Cluster:
         (self.directory / "init" / "rollex.toml").unlink()
         for source in [*self.sources, OBSERVER]:
             self.write_config(source)
-        loop = asyncio.get_running_loop()
-        for key, port in self.proxy_ports.items():
-            self.listeners.append(
-                await loop.create_server(lambda k=key: ProxyEndpoint(self.links[k]), HOST, port)
-            )
+        for key in self.proxy_ports:
+            await self.start_proxy(key)
         self.start_roles(*self.roles)
+
+    async def start_proxy(self, key):
+        create_endpoint = partial(ProxyEndpoint, self.links[key])
+        address = self.proxy_hosts[key[1]], self.proxy_ports[key]
+        self.listeners[key] = await asyncio.get_running_loop().create_server(
+            create_endpoint, *address
+        )
+
+    @contextlib.asynccontextmanager
+    async def replace_addresses(self, names, is_silent):
+        """Give the servers `names` another address, which no configuration has yet.
+
+        The old address refuses connections. If `is_silent`, it first accepts and ignores them.
+        """
+        self.replacement_count += 1
+        self.proxy_hosts |= dict.fromkeys(names, f"127.0.0.{self.replacement_count % 250 + 2}")
+        keys = [key for key in self.links if key[1] in names]
+        old_proxies = [(self.links[key], self.listeners[key]) for key in keys]
+        for key in keys:
+            old_link = self.links[key]
+            self.links[key] = old_link.create_copy()
+            old_link.block_count += 1
+            await self.start_proxy(key)
+
+        def close_old_proxies():
+            for link, listener in old_proxies:
+                listener.close()
+                link.abort_connections()
+
+        try:
+            if not is_silent:
+                close_old_proxies()
+            yield
+        finally:
+            close_old_proxies()
 
     async def stop_cluster(self):
         await self.kill_processes(*self.processes)
-        for listener in self.listeners:
+        for listener in self.listeners.values():
             listener.close()
 
     def spawn_process(self, name, command):

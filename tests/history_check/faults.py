@@ -22,6 +22,7 @@ FAULT_WEIGHTS = {
     "kill_node": 3,
     "pause_process": 3,
     "damage_disk": 3,
+    "replace_machine": 2,
     "isolate_node": 2,
     "block_random_links": 2,
     "remove_quorum": 2,
@@ -51,7 +52,7 @@ RECENT_SAMPLE_COUNT = 10_000
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
 RUN_CHANGE_FAULTS = {"kill_node", "isolate_node", "pause_process", "slow_down_links"}
 RUN_CHANGE_FAULTS |= {"isolate_cell", "delay_command"}
-TWO_LOST_DISKS_DURATION_S = 15
+TWO_LOST_DISKS_DURATION_S = ABANDONED_CELL_LIFETIME_S = 15
 FAILOVER_TIMEOUT_S, PROGRESS_TIMEOUT_S = 10, 20
 # Each is (one-way latency in seconds, bytes per second).
 SLOW_LINKS = [(0.05, 10**9), (0.2, 10**9), (0.5, 10**9), (0.02, 30_000), (0.02, 200_000)]
@@ -251,6 +252,51 @@ class FaultInjector:
                     await asyncio.to_thread(subprocess.run, command, check=True)
             await asyncio.sleep(3)
             await self.scenario.wait_for_repair([cell_index])
+
+    async def replace_machine(self):
+        """A node returns with an empty disk at another address. No other process restarts."""
+        cluster, (cell_index, node_index) = self.cluster, await self.choose_node()
+        names = list_node_processes(cell_index, node_index)
+        reserved_names = [*names, f"disk-{cell_index}", "addresses"]
+        if not self.are_available(reserved_names):
+            return
+        is_silent = random.random() < 0.5
+        with self.record_fault(f"replace_machine is_silent={is_silent}", reserved_names):
+            async with cluster.replace_addresses(names, is_silent):
+                await cluster.kill_processes(*names)
+                await sleep_randomly(0.3, 3)
+                cluster.delete_journal(cell_index, node_index)
+                shutil.rmtree(cluster.get_node_directory(cell_index, node_index))
+                marker_directory = cluster.get_marker_directory(cell_index, node_index)
+                shutil.rmtree(marker_directory, ignore_errors=True)
+                cluster.start_roles(*names)
+                for source in random.sample(cluster.sources, len(cluster.sources)):
+                    await sleep_randomly(0, 8 / len(cluster.sources))
+                    cluster.write_config(source)
+                await self.scenario.wait_for_repair([cell_index])
+                await self.scenario.wait_for_versions(1)
+
+    async def abandon_last_cell(self):
+        """The cell is cut off and abandoned while its workers go on, and is then reconnected."""
+        scenario, cluster = self.scenario, self.cluster
+        cell_index, run_id = cluster.cell_count - 1, await scenario.read_run_id()
+        names, is_killed = cluster.list_cell_roles(cell_index), random.random() < 0.5
+
+        async def try_abandonment():
+            arguments = "cell", "abandon", cell_index, "--yes"
+            return not (await scenario.run_operator_command("abandon", *arguments))["code"]
+
+        with cluster.block_links(cluster.list_boundary_links(names)):
+            started_at = time.monotonic()
+            await cluster.kill_processes(*names if is_killed else ())
+            await wait_until(try_abandonment, "`cell abandon` to succeed", 90, 0.5)
+            fields = {"run_id": run_id, "cell": cell_index, "started_at": started_at}
+            scenario.record_event("abandonment", **fields)
+        cluster.start_roles(*names)
+        await asyncio.sleep(ABANDONED_CELL_LIFETIME_S)
+        scenario.remove_last_cell()
+        await cluster.kill_processes(*names)
+        scenario.record_event("outage", cell=cell_index, started_at=started_at)
 
     async def lose_two_disks(self):
         """The cell must wait instead of going on from the third disk. Only a restore may follow."""

@@ -103,6 +103,9 @@ class MutationBuilder:
     def plant_unreadable_payload(self):
         return "P1a", *self.add_read("verified", unreadable_ids=[self.sample_id])
 
+    def plant_consumed_payload_lost_before_checkpoint(self):
+        return "P1a", *self.add_read("consumed", unreadable_ids=[self.sample_id])
+
     def plant_payload_missing_at_verifier(self):
         verdicts = [[self.sample_id, False, "error", 0.0, "no payload"]]
         event = self.create_event("report_invoked", self.reveal["time"], verdicts=verdicts)
@@ -639,6 +642,25 @@ class MutationBuilder:
             "returned_at": self.reveal["time"] - 1,
         }
         return "P1a", [], [self.create_event("new_run", self.end_time, **fields)]
+
+    def plant_readmission_after_abandonment(self):
+        name, lost_at = "banned in the lost cell", self.end_time + 100
+        fields = {"name": name, "account": name}
+        added = [
+            self.create_event("worker", self.end_time, name=name, public_key=name),
+            self.create_event(
+                "welcome", self.end_time, worker_id=9 * WORKER_IDS_PER_CELL, **fields
+            ),
+            self.create_event(
+                "ban_read",
+                self.end_time + 1,
+                cell=9,
+                bans=[[name, 9 * WORKER_IDS_PER_CELL, False, ""]],
+            ),
+            self.create_event("abandonment", lost_at + 1, cell=9, started_at=lost_at),
+            self.create_event("welcome", lost_at + 2, worker_id=0, **fields),
+        ]
+        return "P4b", [], added
 
     def plant_incomplete_backup(self):
         event = next(iter(self.history.events["restore"]))

@@ -265,6 +265,15 @@ class Link:
         self.block_count, self.delay_rules, self.endpoints = 0, [], set()
         self.shaper = None
 
+    def create_copy(self):
+        """Return a link to the same server, without connections or faults."""
+        records = self.record_event, self.call_times, self.failing_hosts
+        return Link(self.target_port, self.is_recorded, *records)
+
+    def abort_connections(self):
+        for endpoint in list(self.endpoints):
+            endpoint.transport.abort()
+
     def unblock_traffic(self):
         self.block_count -= 1
         for endpoint in list(self.endpoints):

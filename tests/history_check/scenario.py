@@ -20,8 +20,15 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 from checker import MAX_SESSION_LIFETIME_S
-from cluster import HARNESS_DIRECTORY, OBSERVER, Cluster, parse_name, wait_until
-from worker import TOKEN_COUNT, Worker
+from cluster import (
+    HARNESS_DIRECTORY,
+    OBSERVER,
+    Cluster,
+    ScenarioTimeoutError,
+    parse_name,
+    wait_until,
+)
+from worker import SAMPLE_IDS_PER_CELL, TOKEN_COUNT, WORKER_IDS_PER_CELL, Worker
 
 from rollex import RollexError
 from rollex.admin.listing import list_all
@@ -39,7 +46,6 @@ from rollex.protocol.queries import (
     ListRestartPoints,
 )
 
-SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 OPERATOR, SHIPPED_WORKER = "operator-0-0", "worker-0-0"
 READ_SIZE = 2048
 DEFAULT_RUN_SETTINGS = {
@@ -270,7 +276,7 @@ class Scenario:
         return {p.checkpoint.version for p in points if p.manifest.run_id.hex() == run_id}
 
     async def read_bans(self, cell_index):
-        with contextlib.suppress(RollexError):
+        with contextlib.suppress(RollexError, IndexError):
             invoked_at, run_id = time.monotonic(), await self.read_run_id(cell_index, 5)
             bans = await list_all(self.cells[cell_index].ledger, ListBans)
             if run_id and run_id == await self.read_run_id(cell_index, 5):
@@ -282,19 +288,29 @@ class Scenario:
                     "ban_read", run_id=run_id, cell=cell_index, bans=rows, invoked_at=invoked_at
                 )
 
+    async def list_records_with_payloads(self, records):
+        """Return the live samples, and the consumed ones that no checkpoint includes."""
+        records = [record for record in records if record and record.payload_digest]
+        consumed = [record for record in records if record.state.name == "CONSUMED"]
+        min_step = ((await self.read_status()).checkpoint_version or 0) if consumed else 0
+        live = [record for record in records if not record.state.is_terminal]
+        return live + [record for record in consumed if record.step >= min_step]
+
     async def read_records(self, cell_index, run_id, sample_ids):
-        """Read records, then the payloads of live ones, then the records again."""
+        """Read records, then the payloads that must exist, then the records again."""
         cell, invoked_at = self.cells[cell_index], time.monotonic()
         records = await read_samples(cell.ledger, cell.blobs, sample_ids)
-        live = [r for r in records if r and r.payload_digest and not r.state.is_terminal]
-        payloads = await cell.blobs.get_payloads(live)
+        needed = await self.list_records_with_payloads(records)
+        payloads = await cell.blobs.get_payloads(needed)
         unreadable_ids = [
             record.sample_id
-            for record, payload in zip(live, payloads, strict=True)
+            for record, payload in zip(needed, payloads, strict=True)
             if payload is None or blake3(payload).digest() != record.payload_digest
         ]
         if unreadable_ids:
             records = await read_samples(cell.ledger, cell.blobs, sample_ids)
+            needed_ids = {r.sample_id for r in await self.list_records_with_payloads(records)}
+            unreadable_ids = sorted(needed_ids.intersection(unreadable_ids))
         if run_id == await self.read_run_id(cell_index):
             self.record_event(
                 "sample_read",
@@ -302,12 +318,14 @@ class Scenario:
                 invoked_at=invoked_at,
                 records=list(zip(sample_ids, map(describe_record, records), strict=True)),
                 unreadable_ids=unreadable_ids,
+                consumed_payload_count=sum(record.state.is_terminal for record in needed),
             )
 
     async def observe_cell(self, cell_index):
-        while True:
+        while cell_index < len(self.cells):
             await asyncio.sleep(1.0)
-            with contextlib.suppress(RollexError, TimeoutError):
+            # `remove_last_cell` causes the `IndexError`.
+            with contextlib.suppress(RollexError, TimeoutError, IndexError):
                 async with asyncio.timeout(5):
                     invoked_at, status = time.monotonic(), await self.read_status(cell_index)
                     wait_reasons = Counter(
@@ -461,7 +479,9 @@ class Scenario:
         run_id = await self.read_run_id()
         fields = {"backup": backup, "invoked_at": invoked_at, "live_gateways": live_gateways}
         self.record_event("restore", run_id=run_id, **fields)
-        view = (await self.cells[0].ledger.query(GetCellUpdate(1), timeout_s=30)).view
+        # The root refuses the index of an abandoned cell, and answers an unused one.
+        query = GetCellUpdate(cluster.configured_cell_count)
+        view = (await self.cells[0].ledger.query(query, timeout_s=30)).view
         self.record_event("run_secret", run_id=run_id, secret=view.secret.hex())
         await self.export_kept_checkpoints(backup["kept_versions"])
         self.start_trainer()
@@ -477,6 +497,28 @@ class Scenario:
         await asyncio.sleep(random.uniform(0, 5))
         # The supervisor starts one with the new configuration.
         await self.cluster.kill_processes(*self.list_trainers())
+
+    def remove_last_cell(self):
+        """The configurations keep an abandoned cell. Earlier backups are not restored any more."""
+        self.cluster.set_cell_count(self.cluster.cell_count - 1, abandoned_count=1)
+        self.cells = self.cells[:-1]
+        self.backups.clear()
+
+    async def create_survivor_backup(self, run_id, replicated_at):
+        """Return the backup, or None if the survivor lacks what the run needs to resume."""
+        cluster, self.restarts_trainer = self.cluster, False
+        names = [name for name in cluster.roles if name not in cluster.servers]
+        await cluster.kill_processes(*names, *self.list_trainers())
+        path = f"backup-{random.getrandbits(32)}.tar"
+        arguments = "ledger", "recover", "--from-survivor", "--output", path
+        event = await self.run_operator_command("recover", *arguments)
+        if event["code"]:
+            raise ScenarioTimeoutError(f"`--from-survivor` exited with {event['code']}: {event}")
+        self.print_progress(event["output"])
+        if "The run cannot resume" in event["output"]:
+            return None
+        times = {"invoked_at": replicated_at, "returned_at": event["time"]}
+        return {"path": path, "run_id": run_id, "kept_versions": [], **times}
 
     async def start_new_run(self, *flags, is_ended_first=False):
         """Return whether the run ended. With `is_ended_first`, a plain `run new` comes first."""

@@ -15,6 +15,7 @@ from msgspec.msgpack import decode, encode
 from nacl.signing import SigningKey, VerifyKey
 from reservations import compute_keys_digest, count_tokens, truncate_segments
 
+SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 TOKEN_COUNT = 32
 # An episode has two turns and one observation, which fit in this `max_tokens`.
 TURN_TOKEN_COUNT, OBSERVATION_TOKEN_COUNT, EPISODE_MAX_TOKENS = 16, 4, 40
@@ -208,6 +209,8 @@ class Worker:
             return False
         self.worker_id, self.account, self.is_banned = message[1], message[2], False
         self.answered_at, self.max_unanswered_s = self.connected_at, 0.0
+        if self.last_sample_id // SAMPLE_IDS_PER_CELL > self.worker_id // WORKER_IDS_PER_CELL:
+            self.last_sample_id, self.submissions, self.acknowledged_submissions = 0, {}, []
         self.record_worker_event(
             "welcome", worker_id=self.worker_id, account=self.account, invoked_at=self.connected_at
         )
