@@ -901,16 +901,21 @@ class Run:
         for event in self.events["welcome"]:
             if event["worker_id"] >= WORKER_IDS_PER_CELL:
                 arrival_times.setdefault(event["account"], event["time"])
-        for sample_id in {key for e in self.events["audits_assigned"] for key in e["sample_ids"]}:
+
+        def find_reveal_before_move(sample_id):
+            """The accounts of an abandoned cell return to cell 0."""
             reveal = sample_id < SAMPLE_IDS_PER_CELL and self.reveals.get(sample_id)
+            return reveal and not self.history.follows_abandonment(reveal["time"]) and reveal
+
+        for sample_id in {key for e in self.events["audits_assigned"] for key in e["sample_ids"]}:
+            reveal = find_reveal_before_move(sample_id)
             if reveal and reveal["account"] in arrival_times:
                 self.counts["audits_before_a_move"] += 1
                 arrived_at = arrival_times[reveal["account"]]
                 if not any(v[1] and v[0] < arrived_at for v in self.verdicts.get(sample_id, ())):
                     self.report_violation("C7", f"a move ends during the audit of {reveal}")
         for event in self.events["suspicion_returned"]:
-            sample_id = event["sample_id"]
-            reveal = sample_id < SAMPLE_IDS_PER_CELL and self.reveals.get(sample_id)
+            reveal = find_reveal_before_move(event["sample_id"])
             if reveal and event["time"] < arrival_times.get(reveal["account"], -math.inf):
                 self.counts["suspicions_before_a_move"] += 1
                 if self.is_awaiting_confirmation(event, arrival_times[reveal["account"]]):
@@ -1505,11 +1510,17 @@ class Run:
             self.check_clean_checkpoints(command, name, min(steps, default=math.inf))
             if self.final is None or self.history.may_be_lifted(name, command["time"], math.inf):
                 continue
-            counts = Counter(str(step + 1) for step in steps)
+            lost_steps = [
+                step
+                for key, (step, _, reveal) in self.trained.items()
+                if reveal["name"] == name and self.history.is_abandoned(key)
+            ]
+            counts = Counter(str(s + 1) for s in steps) - Counter(str(s + 1) for s in lost_steps)
             excluded_ids = sorted(
                 key
                 for key, record in self.records.items()
                 if record["state"] == "excluded"
+                and not self.history.is_abandoned(key)
                 and self.find_reveal(key, record["digest"])[1]["name"] == name
             )
             if (report["excluded_sample_ids"], report["consumed_counts"]) != (excluded_ids, counts):
