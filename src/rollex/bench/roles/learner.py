@@ -54,6 +54,8 @@ class BenchLearner:
         self._changed_shares = {step.step: step.changed_share for step in earlier_steps}
         # The start of the unrecorded part of the current wait for a batch.
         self._waiting_since: float | None = None
+        # When all ranks had sealed their shares of the latest step.
+        self._sealed_at = 0.0
 
     async def run(self) -> None:
         """Run steps until the conditions ask for the end, and publish the last one."""
@@ -111,7 +113,7 @@ class BenchLearner:
             interval_s = self._workload.get_step_interval_s(self._get_run_time_s())
             gradient = await self._compute_gradient(interval_s)
             if self._options.claim_mode is ClaimMode.PER_STEP and not self._client.is_replaying:
-                await asyncio.sleep(interval_s)
+                await asyncio.sleep(self._sealed_at + interval_s - time.monotonic())
             weights = await self._take_step(weights, gradient)
             await self._publish_weights(weights)
 
@@ -139,11 +141,15 @@ class BenchLearner:
         self._ranks.begin_step(interval_s)
         self._set_waiting(True)
         gradient = await self._launch.compute_gradient(
-            self._client, interval_s, self._observe_batches
+            self._client, interval_s, self._wait_for_seals, self._observe_batches
         )
         await self._ranks.gather_gradients(gradient)
-        self._set_waiting(False)
         return gradient
+
+    async def _wait_for_seals(self) -> None:
+        await self._ranks.wait_for_seals()
+        self._set_waiting(False)
+        self._sealed_at = time.monotonic()
 
     async def _observe_batches(self, batches: AsyncIterator[Batch]) -> AsyncIterator[Batch]:
         async for batch in batches:

@@ -10,7 +10,8 @@ import select
 import socket
 import sys
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from multiprocessing.connection import Client, Connection
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -107,9 +108,13 @@ class Launch(Struct, frozen=True):
         self,
         client: LearnerClient,
         interval_s: float | None,
+        on_sealed: Callable[[], Awaitable[None]],
         observe: Callable[[AsyncIterator[Batch]], AsyncIterator[Batch]] = aiter,
     ) -> Gradient:
-        """Take a rank's share of a step. With no `interval_s`, take only what is sealed."""
+        """Take a rank's share of a step. With no `interval_s`, take only what is sealed.
+
+        `on_sealed` follows the last seal. A per-step learner touches the payloads only after it.
+        """
         options, gradient = self.workload.learner, Gradient()
         is_streaming = options.claim_mode is ClaimMode.STREAMING and not client.is_replaying
         duration_s = interval_s if interval_s and is_streaming else 0.0
@@ -119,10 +124,18 @@ class Launch(Struct, frozen=True):
             if interval_s
             else client.read_sealed_batches()
         )
+        untrained: deque[Batch] = deque()
         async for batch in observe(batches):
-            trained_at = time.monotonic() + len(batch.samples) * seconds_per_sample
-            gradient.add_batch(batch)
-            await asyncio.sleep(trained_at - time.monotonic())
+            if duration_s:
+                trained_at = time.monotonic() + len(batch.samples) * seconds_per_sample
+                gradient.add_batch(batch)
+                await asyncio.sleep(trained_at - time.monotonic())
+            else:
+                untrained.append(batch)
+        await on_sealed()
+        while untrained:
+            gradient.add_batch(untrained.popleft())
+            await asyncio.sleep(0)
         return gradient
 
 
@@ -148,6 +161,12 @@ class RankGroup:
         for index, connection in self._connections.items():
             with self._detect_exit(index):
                 send_message(connection, interval_s)
+
+    async def wait_for_seals(self) -> None:
+        """Return once each other rank has sealed its share of the step."""
+        for index, connection in self._connections.items():
+            with self._detect_exit(index):
+                await asyncio.to_thread(receive_message, connection, None)
 
     async def gather_gradients(self, gradient: Gradient) -> None:
         """Add those of the other ranks to `gradient`, in order of rank."""
@@ -234,12 +253,15 @@ def exit_when_session_ends() -> Iterator[None]:
 
 
 def _run_rank(launch: Launch, rank: Rank, connection: Connection) -> None:
+    async def report_seals() -> None:
+        await asyncio.to_thread(send_message, connection, None)
+
     async def run_steps() -> None:
         async with launch.connect_learner() as client:
             await client.open_session(None, rank)
             while True:
                 interval_s = await asyncio.to_thread(receive_message, connection, float | None)
-                gradient = await launch.compute_gradient(client, interval_s)
+                gradient = await launch.compute_gradient(client, interval_s, report_seals)
                 await asyncio.to_thread(send_message, connection, gradient)
                 await client.publish_version(None)
 
