@@ -80,7 +80,10 @@ def read_metrics(spec_path: Path) -> dict[str, float]:
 
 def read_machine_counters() -> dict[str, Any]:
     disk = psutil.disk_io_counters()
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
     return {
+        "retransmission_count": int(tcp["RetransSegs"]),
         "cpu": psutil.cpu_times()._asdict(),
         "network": {
             name: [counters.bytes_sent, counters.bytes_recv]
