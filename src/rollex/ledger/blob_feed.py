@@ -59,6 +59,8 @@ class FeedUpdate(Struct, frozen=True, array_like=True):
     # If `is_complete`, the update is the concatenation of its parts.
     part_index: int = 0
     is_last_part: bool = True
+    # The time of the replica's last committed entry, which the state may not include yet.
+    commit_time_ms: int = 0
 
 
 def split_digests(data: bytes) -> list[bytes]:

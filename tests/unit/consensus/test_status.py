@@ -6,6 +6,7 @@ import msgspec
 from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState
 from rollex.consensus.follower import Follower
+from rollex.consensus.log import Entry
 from rollex.ledger.blob_feed import BlobFeed, FeedRequest, FeedUpdate
 from rollex.ledger.client.replica_protocol import STORE_BEHIND_REASON
 from rollex.ledger.replica.applier import Applier
@@ -40,3 +41,18 @@ def test_node_is_not_reported_as_repaired_while_its_store_lacks_kept_blobs() -> 
 
     poll_feed(FeedRequest(update.position, update.check_id, 0, overdue_count=5))
     assert describe_waiting_reason(core, None) == STORE_BEHIND_REASON
+
+
+def test_feed_has_the_time_of_committed_entries_that_are_not_applied() -> None:
+    core = ReplicaCore(Config(0), DurableState(is_current=True), [], Random(0), now_ms=0)
+    state, responder = core.node.state, Mock()
+    state.log.append_entries([Entry(1, 7000, b""), Entry(1, 9000, b"")])
+    state.commit_index = 1
+
+    core.handle_feed_request(FeedRequest(0, None, 0), responder)
+    [job] = core.take_jobs()
+    job.entries = []
+    report = Applier(BlobFeed(0, 0), read_clock=lambda: 0.0).run_job(job)
+
+    update = msgspec.msgpack.decode(report.feed_update, type=FeedUpdate)
+    assert (update.time_ms, update.commit_time_ms) == (0, 7000)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.exchange.blobs import BlobTable
 from rollex.ledger import blob_feed
@@ -15,6 +16,7 @@ from rollex.ledger.blobstore.inventory import (
     Inventory,
 )
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, SAMPLE_RECEIPT_LIFETIME_MS
 
 A, B = b"a" * 32, b"b" * 32
 
@@ -69,6 +71,21 @@ def test_blob_outlives_its_latest_receipt() -> None:
 
     assert node.poll_feed(receipt.expires_at_ms) == []
     assert set(node.poll_feed(receipt.expires_at_ms + 1)) == {A}
+
+
+def test_store_with_a_lagging_applier_gives_and_honors_current_receipts() -> None:
+    node, commit_time_ms = Node(), 60_000
+    node.register_store()
+    update = node.feed.create_update(node.inventory.create_feed_request(), node.table, 3)
+    [*node.inventory.apply_update_in_steps(replace(update, commit_time_ms=commit_time_ms), 0)]
+
+    receipt = node.inventory.issue_receipt([A], is_bulk=False)
+    bulk_receipt = node.inventory.issue_receipt([B], is_bulk=True)
+
+    assert receipt.expires_at_ms == commit_time_ms + SAMPLE_RECEIPT_LIFETIME_MS
+    assert bulk_receipt.expires_at_ms == 3 + BULK_RECEIPT_LIFETIME_MS
+    assert node.poll_feed(receipt.expires_at_ms) == []
+    assert node.poll_feed(receipt.expires_at_ms + 1) == [A]
 
 
 @pytest.mark.parametrize("is_copied", [False, True])

@@ -70,7 +70,7 @@ class Inventory:
         self._run_id = b""
         self._position: int | None = None
         self._assembler = TableAssembler()
-        self._time_ms = 0
+        self._time_ms = self._commit_time_ms = 0
         self._may_delete = False
         self._update_number = 0
         # Every blob that is live or has a verified copy. A garbage check removes the record.
@@ -173,8 +173,14 @@ class Inventory:
         self._finish_update(update, now_s)
 
     def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
-        """Guarantee blobs that have just been fsynced. Requires `is_registered`."""
-        expires_at_ms = self._time_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
+        """Guarantee blobs that have just been fsynced. Requires `is_registered`.
+
+        Deletion follows the applied time, so any expiry is safe. A sample's counts from the last
+        committed entry, or a lagging applier would make it useless. A bulk receipt's expiry also
+        tells which revocations the store had applied.
+        """
+        issued_at_ms = self._time_ms if is_bulk else max(self._time_ms, self._commit_time_ms)
+        expires_at_ms = issued_at_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
         self._retain_blobs(digests, expires_at_ms, is_bulk=is_bulk)
         return Receipt(self.node_index, self.incarnation, expires_at_ms)
 
@@ -261,6 +267,7 @@ class Inventory:
         # A restarted replica replays states that lack blobs which were already seen to be live.
         self._may_delete = update.time_ms > self._time_ms and update.incarnation == self.incarnation
         self._time_ms = max(self._time_ms, update.time_ms)
+        self._commit_time_ms = update.commit_time_ms
 
         has_new_check = update.check_id not in (None, self._check_id)
         if update.incarnation == self.incarnation and (has_new_check or not was_registered):

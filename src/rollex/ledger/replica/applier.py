@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollex.consensus.log import Entry
 from rollex.exchange.checksums import compute_state_checksum
@@ -55,6 +56,7 @@ class Job(Struct, array_like=True):
     feed_request: FeedRequest | None = None
     # Whether the state now includes all that the node has to recover.
     is_caught_up: bool = False
+    commit_time_ms: int = 0
     new_watches: list[Watch] = []
     ended_watch_ids: list[int] = []
     # Asks the host to encode the state as it is after this job.
@@ -99,7 +101,7 @@ class Applier:
         results += map(self._run_query, job.queries)
         feed_update = None
         if job.feed_request is not None:
-            feed_update = self._create_feed_update(job.feed_request, job.is_caught_up)
+            feed_update = self._create_feed_update(job.feed_request, job)
         is_store_current = self._is_repair_check_started and self._feed.is_repaired
         ready_ids = self._update_watches(job)
         return Report(
@@ -147,11 +149,11 @@ class Applier:
             _logger.exception("query %s failed", type(query).__name__)
             return Reason.UNAVAILABLE, f"the query failed: {error!r}"
 
-    def _create_feed_update(self, request: FeedRequest, is_caught_up: bool) -> bytes:
+    def _create_feed_update(self, request: FeedRequest, job: Job) -> bytes:
         if request.position is None and request.table_position is None:
             # The store has just started, so its disk is suspect again.
             self._is_repair_check_started = False
-        if is_caught_up and not self._is_repair_check_started:
+        if job.is_caught_up and not self._is_repair_check_started:
             self._feed.start_repair_check()
             self._is_repair_check_started = True
         state = self.exchange.state.cell
@@ -164,7 +166,7 @@ class Applier:
             # So only a restore restarts the stores, and a new run does not.
             state.run_series.first_run_id,
         )
-        return _encoder.encode(update)
+        return _encoder.encode(replace(update, commit_time_ms=job.commit_time_ms))
 
     def _update_watches(self, job: Job) -> list[int]:
         for watch in job.new_watches:

@@ -91,6 +91,7 @@ class JobQueue:
         self._is_feed_polled = True
         pending = self._get_next()
         pending.job.feed_request, pending.job.is_caught_up = request, is_caught_up
+        pending.job.commit_time_ms = self._state.log.get_entry(self._state.commit_index).time_ms
         pending.feed_responder = responder
 
     def take_jobs(self, calls: dict[int, Call] | None) -> list[Job]:
