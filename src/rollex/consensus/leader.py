@@ -39,7 +39,7 @@ class Leader:
 
     @property
     def is_sending_snapshot(self) -> bool:
-        return any(follower.needs_snapshot for follower in self.followers.values())
+        return any(follower.is_receiving_snapshot for follower in self.followers.values())
 
     @property
     def follower_durable_index(self) -> int:

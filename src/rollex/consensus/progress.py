@@ -15,6 +15,8 @@ class Progress:
         self.heard_at_ms = state.now_ms
 
         self.match_index = 0
+        # As of its last reply. A follower that is down may need a snapshot, but receives none.
+        self.is_receiving_snapshot = False
         self._state = state
         self._incarnation: int | None = None
         self._durable_index = 0
@@ -50,6 +52,7 @@ class Progress:
                 self._next_send_at_ms = state.now_ms
         elif reply.match_index >= self._sent_index:
             self._sent_index, self._is_probing = reply.match_index, False
+        self.is_receiving_snapshot = self.needs_snapshot
         snapshot_progress = (reply.snapshot_index, reply.chunk_count)
         if self.needs_snapshot and snapshot_progress != self._snapshot_progress:
             self._snapshot_progress = snapshot_progress

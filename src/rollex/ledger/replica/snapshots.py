@@ -123,7 +123,8 @@ class Snapshots:
         # In proportion to the snapshot's size, which bounds write amplification.
         due_bytes = limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
         is_sending = leader is not None and leader.is_sending_snapshot
-        if time.monotonic() >= self._early_snapshot_at and not is_sending:
+        is_catching_up = core.jobs.backlog_bytes > EARLY_SNAPSHOT_LOG_BYTES
+        if time.monotonic() >= self._early_snapshot_at and not (is_sending or is_catching_up):
             due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
         if not core.is_snapshot_due(due_bytes):
             return
