@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from rollex.exchange.cell.bans import ban_worker
+from rollex.exchange.cell.verification.audits import start_account_probation
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
@@ -72,6 +73,11 @@ def _release_machines(state: State, index: int, remote: RemoteCell) -> None:
         cell.moved_worker_count -= 1
         if key in banned_keys or account.is_banned:
             banned_workers.append(worker)
+    # The account of a banned key that has no record here is unknown, so it may be any of these.
+    for name, owner in () if banned_keys <= cell.worker_ids_by_key.keys() else accounts.items():
+        if owner == index and name in cell.accounts:
+            cell.accounts[name].prior_reputation = 0
+            start_account_probation(cell, cell.accounts[name], 0)
     # Last, because a ban puts all of the account's machines on probation.
     for worker in banned_workers:
         ban_worker(cell, worker, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, None, None)

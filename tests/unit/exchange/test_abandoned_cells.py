@@ -95,3 +95,19 @@ def test_moved_machines_get_their_records_back_and_keep_their_bans():
     assert attach_key(cells, "cheats", "cheats").reason is Reason.BANNED
     query = ListBanChanges(changes.ban_count, changes.unban_count, changes.moved_count)
     assert cells.exchange.query(query).is_banned == {0: False, 1: True}
+
+
+@pytest.mark.parametrize(("has_ban", "expected_reputation"), [(False, 1000), (True, 0)])
+def test_imported_trust_returns_only_if_the_cell_had_no_ban(has_ban, expected_reputation):
+    cells = TwoCells()
+    cells.enroll_key("first")
+    account = commands.ImportedAccount("lab", 2, 1000, hash_text("lab"))
+    cells.apply(commands.ImportAccounts([account]))
+    assert [cells.enroll_key(name, "lab") for name in ("accomplice", "forger")] == [1, 1]
+    cells.reconcile_cell()
+    if has_ban:
+        cells.remote.apply(commands.AddBan(WORKER_IDS_PER_CELL + 1, "test"), 0)
+        cells.reconcile_cell()
+    abandon_cell(cells)
+    welcome = attach_key(cells, "accomplice", "lab")
+    assert cells.state.workers[welcome.worker_id].trust.reputation == expected_reputation
