@@ -143,13 +143,14 @@ class Trainer(Evaluator):
             for key, tensor in {"value": parameter, **self.optimizer.state[parameter]}.items()
         }
         # The order of a loaded state differs between processes, and all ranks must gather alike.
-        copies = {name: self.copy_tensor(tensor) for name, tensor in sorted(tensors.items())}
+        tensors = {name: self.prepare_tensor(tensor) for name, tensor in sorted(tensors.items())}
         # The client calls this function after publishing, while the next step runs.
-        checkpoint = partial(self.save_checkpoint, copies)
+        checkpoint = partial(self.save_checkpoint, tensors)
         return TrainerState(self.policy.export_weights(self.model), checkpoint, metrics)
 
-    def copy_tensor(self, tensor):
-        return tensor.clone()
+    def prepare_tensor(self, tensor):
+        """The checkpoint is written from the live tensors, so the next update must wait for it."""
+        return tensor.contiguous()
 
     def save_checkpoint(self, tensors):
         with create_checkpoint_path(self.directory) as path:
@@ -192,6 +193,8 @@ async def train_model(arguments):
             async for batch in client.stream_batches(screen, seal_size=client.settings.group_size):
                 samples += batch.samples
                 loss += await asyncio.to_thread(trainer.accumulate_gradients, batch.samples)
+            # The optimizer changes the tensors that the checkpoint function reads.
+            await client.wait_for_checkpoint()
             state = await asyncio.to_thread(trainer.finish_step, samples, loss)
             state = await asyncio.to_thread(trainer.add_accuracy, state, client.step + 1, arguments)
             print("version", await client.publish_version(state), state.metrics, flush=True)

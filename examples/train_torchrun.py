@@ -71,8 +71,12 @@ class ShardedTrainer(Trainer):
         self.apply_gradients(1 / max(1, token_count))
         return self.export_state({"reward": reward_sum / max(1, sample_count)})
 
-    def copy_tensor(self, tensor):
-        return tensor.full_tensor() if isinstance(tensor, DTensor) else tensor.clone()
+    def prepare_tensor(self, tensor):
+        """Return a copy, since this loop does not wait for the checkpoint before its update."""
+        if not isinstance(tensor, DTensor):
+            return tensor.clone()
+        # With one rank, `full_tensor` returns the live tensor.
+        return tensor.full_tensor() if self.mesh.size() > 1 else tensor.full_tensor().clone()
 
     def read_checkpoint(self, checkpoint):
         def shard_tensor(name, tensor):

@@ -1,11 +1,12 @@
-"""Runs under torchrun: trains the example on fixed batches, without and with resumes.
+"""Runs under torchrun: trains an example on fixed batches, without and with resumes.
 
-Usage: torchrun_resumes.py POLICY MODEL_DIRECTORY OUTPUT_DIRECTORY. Each of the two runs leaves its
-last checkpoint in a subdirectory, `uninterrupted` or `resumed`.
+Usage: torchrun_resumes.py EXAMPLE POLICY MODEL_DIRECTORY OUTPUT_DIRECTORY. Each of the two runs
+leaves its last checkpoint in a subdirectory, `uninterrupted` or `resumed`.
 """
 
 import asyncio
 import contextlib
+import importlib
 import sys
 from pathlib import Path
 from types import SimpleNamespace
@@ -14,6 +15,7 @@ import numpy as np
 import safetensors.torch
 import torch.distributed as distributed
 
+from rollex import delete_checkpoints
 from rollex.learner.batches import TrainingSample
 from rollex.protocol.batches import SampleRecord
 from rollex.protocol.payloads import FinishReason, Generation
@@ -31,24 +33,34 @@ class FixedBatchClient:
     def __init__(self, policy_name, model_directory):
         self.settings = RunSettings(policy=PluginSpec(policy_name, {"model": model_directory}))
         self.step, self._checkpoint = 0, None
-        self._released_uris = set()
+        self._released_uris, self._pending_function = set(), None
 
-    async def open_session(self, create_initial_state, _rank):
-        return SimpleNamespace(checkpoint=self._checkpoint or create_initial_state().checkpoint)
+    async def open_session(self, create_initial_state, _rank=None):
+        checkpoint = self._checkpoint or create_initial_state().checkpoint
+        if callable(checkpoint):
+            self._checkpoint = checkpoint = checkpoint()
+        return SimpleNamespace(checkpoint=checkpoint)
 
     async def list_released_checkpoints(self):
         return self._released_uris
 
     async def wait_for_checkpoint(self):
-        pass
+        """A function may still be writing until now, so it must give the same checkpoint."""
+        if function := self._pending_function:
+            self._pending_function, late_checkpoint = None, function()
+            assert late_checkpoint.digest == self._checkpoint.digest, "the state has changed"
+            delete_checkpoints([late_checkpoint.uri])
 
-    async def stream_batches(self, _screen):
+    async def stream_batches(self, _screen, **_options):
         random = np.random.default_rng([self.step, distributed.get_rank()])
         count = SAMPLE_COUNTS[self.step][distributed.get_rank()]
         yield SimpleNamespace(samples=[create_sample(random) for _ in range(count)])
 
     async def publish_version(self, state):
-        checkpoints = [state.checkpoint() if distributed.get_rank() == 0 else None]
+        await self.wait_for_checkpoint()
+        checkpoints = [None]
+        if distributed.get_rank() == 0:
+            self._pending_function, checkpoints = state.checkpoint, [state.checkpoint()]
         distributed.broadcast_object_list(checkpoints)
         self._released_uris = {self._checkpoint.uri} if self._checkpoint else set()
         self.step, self._checkpoint = self.step + 1, checkpoints[0]
@@ -62,10 +74,9 @@ def create_sample(random):
     return TrainingSample(record, Problem("a b"), generation, b"", random.normal())
 
 
-def main(policy_name, model_directory, output_directory):
+def main(example_name, policy_name, model_directory, output_directory):
     sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
-    import train_torchrun as example
-
+    example = importlib.import_module(example_name)
     distributed.init_process_group("gloo")
     # safetensors returns the keys in a random order. This makes sure that the ranks' orders differ.
     load, is_reversed = safetensors.torch.load, distributed.get_rank() == 1

@@ -26,16 +26,26 @@ def model_directory(tmp_path):
     return directory
 
 
-@pytest.mark.parametrize("policy_name", ["huggingface", "int8"])
+@pytest.mark.parametrize(
+    ("example_name", "rank_count", "policy_name", "update_count"),
+    [
+        ("train_torchrun", 2, "huggingface", 6),
+        ("train_torchrun", 2, "int8", 6),
+        ("train_torchrun", 1, "huggingface", 6),
+        # Its step without samples has no gradient.
+        ("train_huggingface", 1, "int8", 5),
+    ],
+)
 def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
-    policy_name, model_directory, tmp_path, monkeypatch
+    example_name, rank_count, policy_name, update_count, model_directory, tmp_path, monkeypatch
 ):
     if policy_name == "int8":
         model_directory = write_seeded_model(tmp_path / "int8-model")
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
-    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    command = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={rank_count}"]
     command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
-    command += [ROOT / "tests/support/torchrun_resumes.py", policy_name, model_directory, tmp_path]
+    command += [ROOT / "tests/support/torchrun_resumes.py", example_name, policy_name]
+    command += [model_directory, tmp_path]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
 
@@ -43,7 +53,7 @@ def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
         safetensors_torch.load_file(*(tmp_path / name).glob("*/*.safetensors"))
         for name in ("uninterrupted", "resumed")
     )
-    assert expected["model.norm.weight/step"] == 6
+    assert expected["model.norm.weight/step"] == update_count
     assert expected["model.norm.weight/exp_avg_sq"].min() > 0
     torch.testing.assert_close(resumed, expected, rtol=0, atol=0)
 
