@@ -38,8 +38,31 @@ It cloned 0.9 GB of tensors, and its function saved, synced and hashed them repe
 | Without a checkpoint | 30.05, 30.16, 29.97, 29.94 s | |
 | With one | 31.19, 30.85, 30.89 s | 0.49 to 0.55 s |
 
-That is a step rate of 0.969, just outside the target of 3%. The copy grows with the state: at this speed, 20 GB would take 11 s. Reused buffers were not measured.
+That is a step rate of 0.969, just outside the target of 3%. The copy grows with the state: at this speed, 20 GB would take 11 s.
 An attempt with matrix products as the compute gave no figure, since steps without a checkpoint varied from 33 to 73 s.
+
+**The copy was the cause that grows, and it is unnecessary.** Most of its time is page faults: cloning 0.94 GB took 0.66 s, and copying into kept buffers 0.25 s. But parameters and moments
+change only in the optimizer's update, at the end of the next step. So train_huggingface.py now writes the live tensors, and waits for the checkpoint before that update. That also saves three times the model in memory.
+The FSDP example keeps its copy, which is the gather that it needs anyway. A write that outlasts a step's passes now delays the update; before, it delayed the publication just after it.
+
+`benchmarks/deferred_checkpoints.py` repeats the experiment, with the trainer, the writer, a cluster and a worker on 2 cores of a machine with a load average of 45 to 50. Modes alternate. In seconds:
+
+| Mode, on the disk | Steps | Copying | The trainer's thread waits for a core | Step rate |
+|---|---|---|---|---|
+| No checkpoint | 30.47, 30.40, 30.51 | | 0.24, 0.23, 0.30 | |
+| Clone | 31.39, 31.18, 30.75 | 0.43, 0.46, 0.19 | 0.92, 0.81, 0.65 | 0.979 |
+| Live tensors | 31.10, 31.07, 30.69 | | 0.89, 0.77, 0.56 | 0.984 |
+
+The remaining loss of 0.49 s equals the additional wait for a core, 0.48 s. I had suspected the GIL. But beside a `save_file` of 0.55 s, a thread of 2 ms sleeps lost 0.02 s, against 0.006 to 0.018 s when idle.
+The 0.005 between the two modes is within the spread of these runs; the copy's own time is the better measure of the gain.
+
+An earlier run wrote to tmpfs, where the writer never blocks and so takes a whole core. It did not record the wait for a core, and other programs could use the same two, so it is void:
+
+| No checkpoint | Clone | Kept buffers | Live tensors |
+|---|---|---|---|
+| 30.90, 30.81, 30.91 | 32.25, 32.53, 31.66 | 41.73, 32.73, 31.52 | 42.50, 31.38, 30.83 |
+
+The two steps of 42 s were consecutive, and in the first the copy took ten times as long as usual. Their cause was not found.
 
 ## Files that are complete but not committed
 
