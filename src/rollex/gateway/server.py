@@ -63,6 +63,7 @@ logger = logging.getLogger(__name__)
 
 # A connection that completes no message for this long is closed, which also ends slow uploads.
 _IDLE_TIMEOUT_S = 60.0
+_IDLE_CHECK_INTERVAL_S = 6.0
 _MAX_UNAUTHENTICATED_CONNECTIONS = 8192
 _MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
 _CHUNK_READ_TIMEOUT_S = 30.0
@@ -332,7 +333,7 @@ class _Gateway:
 
     async def _close_idle_connections(self) -> None:
         while True:
-            await asyncio.sleep(_IDLE_TIMEOUT_S / 10)
+            await asyncio.sleep(_IDLE_CHECK_INTERVAL_S)
             self._download_connections.prune_connections(self._weights.banned_worker_ids)
             cutoff = time.monotonic() - _IDLE_TIMEOUT_S
             for channel in (*self._unauthenticated, *self._attached):

@@ -5,10 +5,12 @@ import contextlib
 from unittest import mock
 
 import aiohttp
+import msgspec
 import pytest
 from yarl import URL
 
-from rollex.gateway import anonymous, isolation, listener, weights
+from rollex.gateway import anonymous, isolation, listener, server, weights
+from rollex.protocol.commands import AddBan
 from rollex.protocol.messages import SESSION_PATH, Ping, Pong
 from rollex.protocol.queries import GetRun
 from rollex.weights.swarm.http_source import PATH_PREFIX
@@ -19,6 +21,7 @@ from tests.support.volunteers import open_memory_cluster
 from tests.support.waiting import wait_until
 
 REQUEST_COUNT = 200
+PING_COUNT = 80
 
 
 @pytest.fixture
@@ -85,6 +88,47 @@ async def test_busy_gateway_serves_workers_and_downloads_before_anonymous_reques
         assert not responses.done()
         turns.set()
         await responses
+
+
+@pytest.mark.parametrize("is_control_frame", [False, True])
+@pytest.mark.parametrize("is_pipelined", [False, True])
+async def test_busy_gateway_serves_workers_before_pings_that_precede_hello(
+    turns, is_control_frame, is_pipelined
+):
+    """All pings fit in the message budget's burst, so only the queue can delay them."""
+    padding, pongs = bytes(100), []
+
+    async def send_ping(socket):
+        if is_control_frame:
+            await socket.ping(padding)
+        else:
+            await socket.send_bytes(msgspec.msgpack.encode(["ping", padding]))
+
+    async def exchange_pings(socket):
+        batch_size = PING_COUNT if is_pipelined else 1
+        while len(pongs) < PING_COUNT:
+            for _ in range(batch_size):
+                await send_ping(socket)
+            for _ in range(batch_size):
+                pongs.append(await socket.receive())
+
+    async with open_memory_cluster() as cluster, aiohttp.ClientSession() as http:
+        worker_socket = await http.ws_connect(cluster.urls[0] + SESSION_PATH)
+        await attach_worker(cluster, worker_socket)
+        anonymous_socket = await http.ws_connect(cluster.urls[0] + SESSION_PATH, autoping=False)
+        await anonymous_socket.receive()
+
+        turns.clear()
+        pings = asyncio.create_task(exchange_pings(anonymous_socket))
+        # All ends share one event loop, so an unlimited ping is as fast as one of these.
+        for _ in range(PING_COUNT + 10):
+            await exchange_message(worker_socket, Ping(), Pong)
+        free_count = anonymous.FREE_BYTES // len(padding)
+        assert len(pongs) <= (free_count if is_pipelined else anonymous.FREE_READ_COUNT)
+        turns.set()
+        await pings
+    expected_type = aiohttp.WSMsgType.PONG if is_control_frame else aiohttp.WSMsgType.BINARY
+    assert {pong.type for pong in pongs} == {expected_type}
 
 
 async def test_busy_gateway_answers_the_probes_of_another_gateway(turns, monkeypatch):
@@ -170,3 +214,28 @@ async def test_worker_keeps_only_its_newest_download_connections(monkeypatch):
             writer.write(request)
             await read_responses(reader, 1)
         assert await asyncio.wait_for(old_reader.read(), WAIT_TIMEOUT_S) == b""
+
+
+async def test_ban_closes_the_download_connections_of_only_that_worker(monkeypatch):
+    monkeypatch.setattr(server, "_IDLE_CHECK_INTERVAL_S", 0.01)
+    async with open_memory_cluster() as cluster, contextlib.AsyncExitStack() as stack:
+        requests = []
+        for _ in range(2):
+            volunteer = cluster.add_volunteer()
+            await volunteer.wait_for_running()
+            welcome = volunteer.events["connected"][-1][1]
+            path = f"{PATH_PREFIX}/{'0' * 64}/access"
+            requests.append(encode_request(path, welcome.download_token))
+        other_request, banned_request = requests
+        readers = []
+        for request in (banned_request, banned_request, other_request):
+            reader, writer = await stack.enter_async_context(open_connection(cluster))
+            writer.write(request)
+            assert b" 200 OK" in await reader.readuntil(b"\r\n\r\n")
+            readers.append(reader)
+
+        await cluster.ledger.submit(AddBan(welcome.worker_id, ""))
+        for banned_reader in readers[:2]:
+            assert await asyncio.wait_for(banned_reader.read(), WAIT_TIMEOUT_S) == b""
+        writer.write(other_request)
+        assert b" 200 OK" in await reader.readuntil(b"\r\n\r\n")
