@@ -14,16 +14,19 @@ from rollex.weights.parallel import Bytes
 
 MAX_BLOB_BATCH_BYTES = 4 * 1024 * 1024
 _MAX_RUN_BYTES = 1024 * 1024
+# A shorter run would take a system call and a packet of its own, and complete no piece sooner.
+MIN_RUN_BYTES = 1024
 
 
 def iterate_run_lengths(index: FileIndex, chunks: range) -> Iterator[int]:
     """Yield the most chunks of a stream to send in each turn.
 
     The first turns are short, so that every receiver can begin to forward. No turn exceeds a
-    quarter of the stream, so that concurrent streams interleave.
+    quarter of the stream, so that concurrent streams interleave, unless that is `MIN_RUN_BYTES`.
     """
+    min_length = index.count_chunks(MIN_RUN_BYTES)
     for divisor in itertools.chain((16, 8), itertools.repeat(4)):
-        yield max(1, min(len(chunks) // divisor, _MAX_RUN_BYTES // index.chunk_size))
+        yield max(min_length, min(len(chunks) // divisor, _MAX_RUN_BYTES // index.chunk_size))
 
 
 class GetBlobs(Protocol):

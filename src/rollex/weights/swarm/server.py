@@ -11,6 +11,7 @@ from prometheus_client import Counter
 from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.chunks import ChunkCache
+from rollex.weights.cache.sources import MIN_RUN_BYTES
 from rollex.weights.format.index import FileIndex, encode_index
 from rollex.weights.parallel import Bytes
 from rollex.weights.swarm.http_source import PATH_PREFIX
@@ -135,10 +136,19 @@ class ChunkServer:
         priority: Priority,
     ) -> web.StreamResponse:
         response = web.StreamResponse(headers=_IMMUTABLE)
-        response.content_length = index.count_bytes(chunks)
+        byte_count = response.content_length = index.count_bytes(chunks)
+        # aiohttp has no public way to write the headers of a stream with its first bytes.
+        response._send_headers_immediately = byte_count > MIN_RUN_BYTES
         loop = asyncio.get_running_loop()
         stream = self._source.stream_chunks(index_digest, index, chunks, priority)
-        watcher = asyncio.create_task(self._abort_when_refused(request, index_digest))
+
+        def start_watcher() -> None:
+            nonlocal watcher
+            watcher = asyncio.create_task(self._abort_when_refused(request, index_digest))
+
+        # Most streams end before the first check, and then need no task.
+        watcher: asyncio.Handle | asyncio.Task[None]
+        watcher = loop.call_later(TOKEN_CHECK_INTERVAL_S, start_watcher)
         try:
             async with asyncio.timeout(2 * STREAM_TIMEOUT_S) as timeout, aclosing(stream):
 
@@ -163,13 +173,13 @@ class ChunkServer:
 
     async def _abort_when_refused(self, request: web.Request, index_digest: bytes) -> None:
         while True:
-            await asyncio.sleep(TOKEN_CHECK_INTERVAL_S)
             try:
                 await self._check_token(get_token(request), index_digest)
             except RefusedError:
                 break
             except RollexError as error:
                 logger.debug("stream of %s continues without a check: %r", request.path, error)
+            await asyncio.sleep(TOKEN_CHECK_INTERVAL_S)
         if request.transport is not None:
             request.transport.abort()
 
