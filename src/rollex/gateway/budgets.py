@@ -23,36 +23,35 @@ class MessageBudget:
     __slots__ = (
         "_last_lease_id",
         "_uncommitted_ids",
-        "_unit_count",
         "last_spent_at",
+        "unit_count",
     )
 
     def __init__(self) -> None:
         self.last_spent_at = time.monotonic()
-        self._unit_count = _MAX_IDLE_UNITS
+        # No frame is read while this is below 1.
+        self.unit_count = _MAX_IDLE_UNITS
         self._last_lease_id = 0
         self._uncommitted_ids: dict[int, bool] = {}
 
-    @property
-    def is_exhausted(self) -> bool:
-        return self._unit_count < 1
-
     async def wait_for_refill(self) -> None:
         self.spend_units(0)
-        await asyncio.sleep((1 - self._unit_count) / _UNITS_PER_SECOND)
+        await asyncio.sleep((1 - self.unit_count) / _UNITS_PER_SECOND)
 
-    def spend_units(self, count: float) -> None:
+    def spend_units(self, count: float) -> float:
+        """Return the current time."""
         now = time.monotonic()
-        if self._unit_count < _MAX_IDLE_UNITS:
+        if self.unit_count < _MAX_IDLE_UNITS:
             earned = (now - self.last_spent_at) * _UNITS_PER_SECOND
-            self._unit_count = min(self._unit_count + earned, _MAX_IDLE_UNITS)
-        self._unit_count -= count
+            self.unit_count = min(self.unit_count + earned, _MAX_IDLE_UNITS)
+        self.unit_count -= count
         self.last_spent_at = now
+        return now
 
     def add_lease_units(self, sample_ids: Iterable[int]) -> None:
         """Add units for leases that the ledger has confirmed, once for each."""
         if new_ids := {sample_id for sample_id in sample_ids if sample_id > self._last_lease_id}:
-            self._unit_count = min(self._unit_count + _UNITS_PER_LEASE * len(new_ids), _MAX_UNITS)
+            self.unit_count = min(self.unit_count + _UNITS_PER_LEASE * len(new_ids), _MAX_UNITS)
             self._last_lease_id = max(new_ids)
             self._uncommitted_ids |= dict.fromkeys(new_ids, True)
             # Only this removes lost leases.

@@ -31,7 +31,9 @@ MessageHandler: TypeAlias = Callable[[WorkerMessage], bool]
 
 _encoder = msgspec.msgpack.Encoder()
 _CONTROL_FRAME_TYPES = (WSMsgType.PING, WSMsgType.PONG)
+_BINARY = WSMsgType.BINARY
 _FINAL_FRAME_BIT = 0x80
+_SHORT_FRAME_LIMIT = 126
 
 
 class FrameWriter:
@@ -58,11 +60,14 @@ class FrameWriter:
 def encode_frame_header(frame_type: WSMsgType, byte_count: int) -> bytes:
     """Return the header of an unmasked, unfragmented frame (RFC 6455, section 5.2)."""
     first_byte = _FINAL_FRAME_BIT | frame_type
-    if byte_count < 126:
+    if byte_count < _SHORT_FRAME_LIMIT:
         return struct.pack("!BB", first_byte, byte_count)
     if byte_count < 2**16:
         return struct.pack("!BBH", first_byte, 126, byte_count)
     return struct.pack("!BBQ", first_byte, 127, byte_count)
+
+
+_SHORT_FRAME_HEADERS = [encode_frame_header(_BINARY, size) for size in range(_SHORT_FRAME_LIMIT)]
 
 
 class _AcyclicWebSocket(web.WebSocketResponse):
@@ -87,9 +92,9 @@ class Channel:
         self._transport = request.transport
         self._writer = writer
         self._read_limit: ReadLimit | None = None
-        self._framing_limit: ReadLimit | None = None
         # The headers and bodies of the frames that wait for the next flush.
         self._buffers: list[bytes] = []
+        self._is_flush_due = False
         self._is_flushed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def accept_upgrade(self, request: web.Request) -> None:
@@ -116,44 +121,53 @@ class Channel:
         while (frame := await self._receive_frame()).type in _CONTROL_FRAME_TYPES:
             if self.is_closed:
                 return None
-            if frame.type is WSMsgType.PING:
-                self.send_frame(bytes(frame.data), WSMsgType.PONG)
-        if frame.type is WSMsgType.TEXT:
-            raise RefusedError(Reason.MALFORMED, "messages are binary frames, not text")
-        if frame.type is not WSMsgType.BINARY or self.is_closed:
-            return None
-        return _decode_frame(frame.data)
+            self._answer_control_frame(frame)
+        return self._decode_data_frame(frame)
 
     async def dispatch_messages(self, handle_message: MessageHandler) -> bool:
         """Pass each message to `handle_message` until it returns True, or the connection closes.
 
         Return which. Binary frames within the budget wake no task (journal/gateway-cpu.md).
         """
-        if self._transport is not None and not self._transport.is_closing():
-            self._framing_limit = ReadLimit(self._transport, _MAX_UNCHARGED_BYTES)
-        while self._transport is not None and not self._transport.is_closing():
-            if await _Dispatcher(self, self._transport, handle_message).run():
-                return True
-            if (message := await self.receive_message()) is None:
-                break
-            if handle_message(message):
-                return True
-        return False
+        if self._transport is None or self._transport.is_closing():
+            return False
+        dispatcher = _Dispatcher(self, self._transport, handle_message)
+        try:
+            while not self._transport.is_closing():
+                if await dispatcher.run():
+                    return True
+                frame = await self._receive_frame()
+                dispatcher.uncharged_bytes -= _count_wire_bytes(frame)
+                if frame.type in _CONTROL_FRAME_TYPES and not self.is_closed:
+                    self._answer_control_frame(frame)
+                elif (message := self._decode_data_frame(frame)) is None:
+                    break
+                elif handle_message(message):
+                    return True
+            return False
+        finally:
+            dispatcher.stop()
 
     def send_message(self, message: GatewayMessage) -> None:
         self.send_frame(_encoder.encode(message))
 
-    def send_frame(self, data: bytes, frame_type: WSMsgType = WSMsgType.BINARY) -> None:
-        if not self.is_closed:
-            if not self._buffers:
-                self._writer.schedule_flush(self)
-            self._buffers += (encode_frame_header(frame_type, len(data)), data)
+    def send_frame(self, data: bytes, frame_type: WSMsgType = _BINARY) -> None:
+        if self.is_closed:
+            return
+        if frame_type is _BINARY and len(data) < _SHORT_FRAME_LIMIT:
+            self._buffers += _SHORT_FRAME_HEADERS[len(data)], data
+        else:
+            self._buffers += encode_frame_header(frame_type, len(data)), data
+        if not self._is_flush_due:
+            self._is_flush_due = True
+            self._writer.schedule_flush(self)
 
     def close(self) -> None:
         """Close the connection after the frames that are already queued."""
         if not self.is_closed:
             self.is_closed = True
-            if not self._buffers:
+            if not self._is_flush_due:
+                self._is_flush_due = True
                 self._writer.schedule_flush(self)
 
     async def wait_closed(self) -> None:
@@ -165,6 +179,7 @@ class Channel:
         """Write the queued frames. After `close`, close the transport with no closing handshake."""
         data = b"".join(self._buffers)
         self._buffers.clear()
+        self._is_flush_due = False
         if self.is_closed and not self._is_flushed.done():
             self._is_flushed.set_result(None)
         transport = self._transport
@@ -182,25 +197,30 @@ class Channel:
                 asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_S, transport.abort)
 
     async def _receive_frame(self) -> WSMessage:
-        if self.budget.is_exhausted:
+        if self.budget.unit_count < 1:
             await self.budget.wait_for_refill()
         frame = await self.socket.receive()
-        byte_count = len(frame.data) if frame.type is WSMsgType.BINARY else 0
-        self.charge_frame(byte_count)
+        byte_count = len(frame.data) if frame.type is _BINARY else 0
+        self.last_received_at = self.budget.spend_units(1 + byte_count / BYTES_PER_UNIT)
         return frame
 
-    def charge_frame(self, byte_count: int) -> None:
-        self.budget.spend_units(1 + byte_count / BYTES_PER_UNIT)
-        self.last_received_at = self.budget.last_spent_at
-        if self._framing_limit is not None:
-            wire_bytes = byte_count + byte_count // 8 + _FRAME_OVERHEAD_BYTES
-            self._framing_limit.extend(wire_bytes, _MAX_UNCHARGED_BYTES)
+    def _answer_control_frame(self, frame: WSMessage) -> None:
+        if frame.type is WSMsgType.PING:
+            self.send_frame(bytes(frame.data), WSMsgType.PONG)
+
+    def _decode_data_frame(self, frame: WSMessage) -> WorkerMessage | None:
+        if frame.type is WSMsgType.TEXT:
+            raise RefusedError(Reason.MALFORMED, "messages are binary frames, not text")
+        if frame.type is not _BINARY or self.is_closed:
+            return None
+        return _decode_frame(frame.data)
 
 
 class _Dispatcher(ForwardingProtocol):
     """Handles binary frames as soon as aiohttp has parsed them, which still validates and buffers.
 
-    aiohttp has no public way to take a frame without a task, so this uses its queue.
+    aiohttp has no public way to take a frame without a task, so this uses its queue. It stays the
+    transport's protocol until the connection is lost, and enforces `_MAX_UNCHARGED_BYTES`.
     """
 
     def __init__(
@@ -208,58 +228,73 @@ class _Dispatcher(ForwardingProtocol):
     ) -> None:
         super().__init__(transport.get_protocol())
         assert channel.socket._reader is not None
+        self.uncharged_bytes = 0
         self._channel, self._queue = channel, channel.socket._reader
         self._transport = transport
         self._handle_message = handle_message
         self._error: Exception | None = None
-        self._result: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        # None unless frames are being handled here.
+        self._result: asyncio.Future[bool] | None = None
+        transport.set_protocol(self)
 
     async def run(self) -> bool:
-        """Return True if the handler has, or False once `Channel.receive_message` must go on."""
-        self._transport.set_protocol(self)
-        try:
-            self._handle_frames()
-            is_done = await self._result
-            if self._error is not None:
-                raise self._error
-            return is_done
-        finally:
-            # The error's traceback refers to this object, and so to the connection.
-            self._error = None
-            if not self._transport.is_closing():
-                self._transport.set_protocol(self._protocol)
+        """Return True if the handler has, or False once the channel must take the next frame."""
+        result = self._result = asyncio.get_running_loop().create_future()
+        self.data_received(b"")
+        is_done = await result
+        if self._error is not None:
+            raise self._error
+        return is_done
+
+    def stop(self) -> None:
+        # The error's traceback refers to this object, and so to the connection.
+        self._error = self._result = None
 
     def data_received(self, data: bytes) -> None:
+        self.uncharged_bytes = max(self.uncharged_bytes, 0) + len(data)
+        if self.uncharged_bytes > _MAX_UNCHARGED_BYTES:
+            self._transport.abort()
+            return
         self._protocol.data_received(data)
-        self._handle_frames()
+        channel, queue = self._channel, self._queue
+        frames, budget = queue._buffer, channel.budget
+        # The replies are written below, which saves an iteration of the event loop.
+        was_flush_due, channel._is_flush_due = channel._is_flush_due, True
+        try:
+            while frames and self._result is not None:
+                frame = frames[0][0]
+                if frame.type is not _BINARY or channel.is_closed or budget.unit_count < 1:
+                    self._finish(False)
+                    break
+                # With a buffered frame, the coroutine returns in its first step.
+                next(queue.read().__await__(), None)
+                channel.last_received_at = budget.spend_units(1 + len(frame.data) / BYTES_PER_UNIT)
+                self.uncharged_bytes -= _count_wire_bytes(frame)
+                if self._handle_message(_decode_frame(frame.data)):
+                    self._finish(True)
+        except Exception as error:
+            self._error = error
+            self._finish(False)
+        if queue.is_eof():
+            self._finish(False)
+        if not was_flush_due:
+            channel._is_flush_due = False
+            if channel._buffers or channel.is_closed:
+                channel.flush_frames()
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        if not self._result.done():
-            self._result.set_result(False)
+        self._finish(False)
 
-    def _handle_frames(self) -> None:
-        channel, queue, result = self._channel, self._queue, self._result
-        frames = queue._buffer
-        try:
-            while frames and not result.done():
-                is_binary = frames[0][0].type is WSMsgType.BINARY
-                if not is_binary or channel.is_closed or channel.budget.is_exhausted:
-                    result.set_result(False)
-                    return
-                try:
-                    # With a buffered frame, the coroutine returns in its first step.
-                    queue.read().send(None)
-                except StopIteration as stop:
-                    data = stop.value.data
-                channel.charge_frame(len(data))
-                if self._handle_message(_decode_frame(data)):
-                    result.set_result(True)
-        except Exception as error:
-            self._error = error
-            result.set_result(False)
-        if queue.is_eof() and not result.done():
-            result.set_result(False)
+    def _finish(self, is_done: bool) -> None:
+        result, self._result = self._result, None
+        if result is not None and not result.done():
+            result.set_result(is_done)
+
+
+def _count_wire_bytes(frame: WSMessage) -> int:
+    byte_count = len(frame.data) if frame.type is _BINARY else 0
+    return byte_count + byte_count // 8 + _FRAME_OVERHEAD_BYTES
 
 
 def _decode_frame(data: bytes) -> WorkerMessage:

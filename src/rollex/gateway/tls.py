@@ -26,12 +26,15 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
 
     __slots__ = (
         "_create_protocol",
+        "_has_partial_record",
         "_incoming",
         "_outgoing",
         "_protocol",
         "_timer",
         "_tls",
         "_transport",
+        "get_write_buffer_size",
+        "is_closing",
     )
 
     def __init__(
@@ -45,26 +48,53 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
         self._tls = context.wrap_bio(
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
+        self._has_partial_record = False
         # None until the handshake has finished, and after the connection is lost.
         self._protocol: asyncio.Protocol | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        # Every write calls both, and a forwarding method would add a Python frame to each.
+        self.is_closing = self._transport.is_closing  # type: ignore[method-assign]
+        self.get_write_buffer_size = self._transport.get_write_buffer_size  # type: ignore[method-assign]
         self._start_timer()
         if not self._tls.server_side:
-            self._read_records()
+            self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
-        try:
+        """OpenSSL keeps the part of an incomplete record, so `_incoming` ends up empty."""
+        if len(data) > _RECORD_BYTES:
             for start in range(0, len(data), _RECORD_BYTES):
-                if self._transport.is_closing():
-                    return
-                self._incoming.write(data[start : start + _RECORD_BYTES])
-                self._read_records()
+                self.data_received(data[start : start + _RECORD_BYTES])
+            return
+        incoming = self._incoming
+        if self.is_closing():
+            return
+        incoming.write(data)
+        try:
+            if self._protocol is None:
+                self._tls.do_handshake()
+                self._timer.cancel()
+                self._protocol = cast(asyncio.Protocol, self._create_protocol())
+                self._protocol.connection_made(self)
+            while (byte_count := incoming.pending) and not self.is_closing():
+                # `read` allocates this size. A record is longer than its plaintext.
+                plaintext = self._tls.read(
+                    _RECORD_BYTES if self._has_partial_record else byte_count
+                )
+                self._has_partial_record = False
+                if plaintext:
+                    self._protocol.data_received(plaintext)
+                else:
+                    self.close()
+        except ssl.SSLWantReadError:
+            self._has_partial_record = True
         except ssl.SSLError:
             # The alert tells the client why.
             self._flush_records()
             self.abort()
+        if self._outgoing.pending:
+            self._flush_records()
 
     def eof_received(self) -> None:
         self.close()
@@ -86,10 +116,14 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
             self._protocol.resume_writing()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        if self._transport.is_closing():
+        if self.is_closing():
             return
-        records = []
         try:
+            if 0 < len(data) <= _RECORD_BYTES:
+                self._tls.write(data)
+                self._transport.write(self._outgoing.read())
+                return
+            records = []
             for start in range(0, len(data), _RECORD_BYTES):
                 self._tls.write(data[start : start + _RECORD_BYTES])
                 records.append(self._outgoing.read())
@@ -100,7 +134,7 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
 
     def close(self) -> None:
         """Send close_notify after the buffered data, and do not wait for the client's."""
-        if not self._transport.is_closing():
+        if not self.is_closing():
             with contextlib.suppress(ssl.SSLError):
                 self._tls.unwrap()
             self._flush_records()
@@ -111,17 +145,11 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
     def abort(self) -> None:
         self._transport.abort()
 
-    def is_closing(self) -> bool:
-        return self._transport.is_closing()
-
     def pause_reading(self) -> None:
         self._transport.pause_reading()
 
     def resume_reading(self) -> None:
         self._transport.resume_reading()
-
-    def get_write_buffer_size(self) -> int:
-        return self._transport.get_write_buffer_size()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         if name == "sslcontext":
@@ -135,25 +163,8 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
         self._protocol = cast(asyncio.Protocol, protocol)
 
-    def _read_records(self) -> None:
-        """Process all of `_incoming`. OpenSSL keeps the part of an incomplete record."""
-        try:
-            if self._protocol is None:
-                self._tls.do_handshake()
-                self._timer.cancel()
-                self._protocol = cast(asyncio.Protocol, self._create_protocol())
-                self._protocol.connection_made(self)
-            while self._incoming.pending and not self._transport.is_closing():
-                if plaintext := self._tls.read(_RECORD_BYTES):
-                    self._protocol.data_received(plaintext)
-                else:
-                    self.close()
-        except ssl.SSLWantReadError:
-            pass
-        self._flush_records()
-
     def _flush_records(self) -> None:
-        if self._outgoing.pending and not self._transport.is_closing():
+        if self._outgoing.pending and not self.is_closing():
             self._transport.write(self._outgoing.read())
 
     def _start_timer(self) -> None:

@@ -14,9 +14,6 @@ class ReadLimit(ForwardingProtocol):
         self._remaining_bytes = max_bytes
         transport.set_protocol(self)
 
-    def extend(self, byte_count: int, max_remaining_bytes: int) -> None:
-        self._remaining_bytes = min(self._remaining_bytes + byte_count, max_remaining_bytes)
-
     def remove(self) -> None:
         if not self._transport.is_closing():
             self._transport.set_protocol(self._protocol)
