@@ -6,6 +6,7 @@ pace of new connections. So it takes only the CPU time that workers leave, whate
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from typing import cast
 
@@ -25,6 +26,8 @@ class AnonymousConnections:
     def __init__(self) -> None:
         self.by_descriptor: dict[int, AnonymousConnection] = {}
         self.free_bytes = 0
+        # The time that their data has held the event loop, mostly in TLS handshakes.
+        self.busy_s = 0.0
 
 
 class AnonymousConnection(ForwardingProtocol):
@@ -69,7 +72,7 @@ class AnonymousConnection(ForwardingProtocol):
             self.close()
         elif not self._buffer and self._free_bytes >= 0 and cost_bytes <= connections.free_bytes:
             connections.free_bytes -= cost_bytes
-            self._protocol.data_received(data)
+            self._deliver_data(data)
         else:
             if not self._buffer:
                 self._enqueue(self)
@@ -82,7 +85,7 @@ class AnonymousConnection(ForwardingProtocol):
         elif not self._transport.is_closing():
             data, self._buffer = self._buffer[:SLICE_BYTES], self._buffer[SLICE_BYTES:]
             self._enqueue(self)
-            self._protocol.data_received(data)
+            self._deliver_data(data)
 
     def restart_timeout(self) -> None:
         """Close the connection unless it completes a request within `KEEPALIVE_TIMEOUT_S`."""
@@ -107,4 +110,9 @@ class AnonymousConnection(ForwardingProtocol):
         data, self._buffer = self._buffer, b""
         if data and not self._transport.is_closing():
             self._transport.resume_reading()
-            self._protocol.data_received(data)
+            self._deliver_data(data)
+
+    def _deliver_data(self, data: bytes) -> None:
+        started_at = time.monotonic()
+        self._protocol.data_received(data)
+        self._connections.busy_s += time.monotonic() - started_at

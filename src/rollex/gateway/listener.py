@@ -32,6 +32,10 @@ logger = logging.getLogger(__name__)
 ITERATIONS_PER_ACCEPT = 4
 # A saturated event loop, whose iterations are long, still accepts one connection per interval.
 MAX_ACCEPT_INTERVAL_S = 0.02
+# The interval grows if those accepts would take more than this share of the time. Otherwise slow
+# handshakes lengthen the iterations, which makes more accepts due.
+MAX_FORCED_TIME_SHARE = 0.05
+_COST_SMOOTHING = 0.125
 # Applies separately to the connections that have sent data and to those that have not.
 MAX_QUEUED_CONNECTIONS = 4096
 SILENCE_TIMEOUT_S = 60.0
@@ -174,8 +178,13 @@ class ConnectionQueue:
         self._has_queued.set()
 
     async def _start_handshakes(self) -> None:
+        turn_cost_s, busy_s, turn_count = 0.0, 0.0, 1
         while await self._has_queued.wait():
-            remaining_count = await _wait_for_accept_budget()
+            interval_s = max(MAX_ACCEPT_INTERVAL_S, turn_cost_s / MAX_FORCED_TIME_SHARE)
+            remaining_count = await _wait_for_accept_budget(interval_s)
+            previous_busy_s, busy_s = busy_s, self.anonymous_connections.busy_s
+            turn_cost_s += _COST_SMOOTHING * ((busy_s - previous_busy_s) / turn_count - turn_cost_s)
+            turn_count = min(remaining_count, len(self._queue)) or 1
             while self._queue and remaining_count:
                 source, connection = self._queue.pop_item()
                 if isinstance(connection, AnonymousConnection):
@@ -202,12 +211,12 @@ class ConnectionQueue:
             await self._loop.connect_accepted_socket(create_protocol, connection)
 
 
-async def _wait_for_accept_budget() -> int:
+async def _wait_for_accept_budget(interval_s: float) -> int:
     """Let the event loop do its pending work, and return how many connections to accept."""
     started_at = time.monotonic()
     for _ in range(ITERATIONS_PER_ACCEPT):
         await asyncio.sleep(0)
-    due_count = round((time.monotonic() - started_at) / MAX_ACCEPT_INTERVAL_S)
+    due_count = round((time.monotonic() - started_at) / interval_s)
     return max(1, min(due_count, _MAX_ACCEPT_BATCH_SIZE))
 
 

@@ -12,6 +12,10 @@ import statistics
 # A greater median delay of a timer lowers the limit, and one under `_TARGET_LAG_S` raises it.
 MAX_LAG_S = 0.1
 _TARGET_LAG_S = 0.06
+# A worker's move costs the gateways as much as serving it for a minute. So a lag under
+# `SEVERE_LAG_S` must outlast the burst after a publication (journal/gateway-overload.md).
+SEVERE_LAG_S = 1.0
+SUSTAINED_WINDOW_COUNT = 4
 _MIN_LIMIT_FACTOR = 0.5
 _MAX_LIMIT_FACTOR = 1.5
 # So few workers are not the cause of a slow event loop.
@@ -22,6 +26,16 @@ WINDOW_S = 5.0
 _SAMPLE_INTERVAL_S = 0.1
 # A pause of the process delays only one timer, which then cannot be the median.
 _MIN_SAMPLE_COUNT = 3
+
+
+async def measure_sustained_lag_s() -> float:
+    """Return a lag above `MAX_LAG_S` only if it is severe, or the least of several windows'."""
+    lags_s = []
+    for _ in range(SUSTAINED_WINDOW_COUNT):
+        lags_s.append(await measure_loop_lag_s())
+        if not MAX_LAG_S < lags_s[-1] < SEVERE_LAG_S:
+            return lags_s[-1]
+    return min(lags_s)
 
 
 async def measure_loop_lag_s() -> float:

@@ -26,7 +26,7 @@ from rollex.gateway.fair_queue import compute_source
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import IsolationMonitor
 from rollex.gateway.listener import mark_authenticated, serve_with_accept_queue
-from rollex.gateway.overload import RETRY_AFTER_S, compute_worker_limit, measure_loop_lag_s
+from rollex.gateway.overload import RETRY_AFTER_S, compute_worker_limit, measure_sustained_lag_s
 from rollex.gateway.screening import Screening
 from rollex.gateway.session import (
     attach_worker,
@@ -315,7 +315,7 @@ class _Gateway:
     async def _enforce_worker_limit(self) -> None:
         """When the limit falls, disconnect the workers that contribute the least."""
         while True:
-            lag_s = await measure_loop_lag_s()
+            lag_s = await measure_sustained_lag_s()
             count, previous_limit = len(self._attached), self._worker_limit
             limit = self._worker_limit = compute_worker_limit(previous_limit, count, lag_s)
             if limit >= min(count, previous_limit):

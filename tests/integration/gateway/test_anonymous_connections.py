@@ -30,7 +30,7 @@ def turns(monkeypatch):
     event = asyncio.Event()
     event.set()
 
-    async def wait_for_accept_budget():
+    async def wait_for_accept_budget(interval_s):
         await asyncio.sleep(0)
         await event.wait()
         return 1

@@ -3,12 +3,12 @@
 import asyncio
 import math
 import time
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import pytest
 
-from rollex.gateway import overload, server
+from rollex.gateway import overload
 from rollex.protocol import pages
 from rollex.protocol.errors import Reason
 from rollex.protocol.messages import (
@@ -36,7 +36,7 @@ async def receive_refusal(socket):
 
 async def test_overloaded_gateway_refuses_excess_workers_until_it_recovers(monkeypatch):
     lags_s = asyncio.Queue()
-    monkeypatch.setattr(server, "measure_loop_lag_s", lags_s.get)
+    monkeypatch.setattr(overload, "measure_loop_lag_s", lags_s.get)
     monkeypatch.setattr(overload, "MIN_WORKER_LIMIT", 2)
     async with open_memory_cluster() as cluster, aiohttp.ClientSession() as http:
         url = cluster.urls[0] + SESSION_PATH
@@ -70,6 +70,16 @@ async def test_one_pause_is_no_overload(monkeypatch, is_sustained):
         if task.done() or not is_sustained:
             break
     assert (await task > pause_s / 2) == is_sustained
+
+
+@pytest.mark.parametrize(
+    ("lags_s", "expected_lag_s"),
+    [([0.2, 0.9, 0.3, 0.01], 0.01), ([0.3, 0.2, 0.9, 0.3], 0.2), ([0.2, 1.5], 1.5), ([0.05], 0.05)],
+)
+async def test_lag_counts_only_if_it_is_sustained_or_severe(monkeypatch, lags_s, expected_lag_s):
+    monkeypatch.setattr(overload, "measure_loop_lag_s", measure := AsyncMock(side_effect=lags_s))
+    assert await overload.measure_sustained_lag_s() == expected_lag_s
+    assert measure.await_count == len(lags_s)
 
 
 def test_limit_spares_small_fleets_and_recovers_within_a_minute():

@@ -7,11 +7,12 @@ import select
 import socket
 import sys
 import time
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
-from rollex.gateway import listener
+from rollex.gateway import anonymous, listener
 from rollex.protocol.errors import RollexError
 from tests.support.waiting import wait_until
 
@@ -21,6 +22,7 @@ class RecordingServer:
 
     def __init__(self, stack):
         self.accepted_ports = []
+        self.run_handshake = None
         self._stack = stack
         self.socket = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=512))
 
@@ -30,7 +32,13 @@ class RecordingServer:
         class RecordingProtocol(asyncio.Protocol):
             def connection_made(self, transport):
                 server.accepted_ports.append(transport.get_extra_info("peername")[1])
-                transport.close()
+                if server.run_handshake is None:
+                    transport.close()
+                self._transport = transport
+
+            def data_received(self, data):
+                server.run_handshake()
+                self._transport.close()
 
         return RecordingProtocol()
 
@@ -98,6 +106,22 @@ async def test_long_iterations_accept_several_connections_per_batch(server):
     server.connect_clients(20)
     iteration_count = await run_busy_loop(server, 20, listener.MAX_ACCEPT_INTERVAL_S)
     assert iteration_count / listener.ITERATIONS_PER_ACCEPT < 10
+
+
+async def test_slow_handshakes_do_not_make_more_accepts_due(server, monkeypatch):
+    """Each handshake lasts two intervals, so the batches would double up to their limit."""
+    clock = SimpleNamespace(now=0.0)
+    clock.monotonic = lambda: clock.now
+    monkeypatch.setattr(listener, "time", clock)
+    monkeypatch.setattr(anonymous, "time", clock)
+
+    def run_handshake():
+        clock.now += 2 * listener.MAX_ACCEPT_INTERVAL_S
+
+    server.run_handshake = run_handshake
+    server.connect_clients(60)
+    iteration_count = await run_busy_loop(server, 60, iteration_s=0)
+    assert iteration_count / listener.ITERATIONS_PER_ACCEPT > 50
 
 
 async def test_silent_connection_is_accepted_only_after_it_sends_data(server):
