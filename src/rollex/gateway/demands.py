@@ -45,6 +45,7 @@ class WaitingList:
     def __init__(self) -> None:
         self.reason = WaitReason.LEARNER_BUSY
         self.trackers: dict[DemandTracker, None] = {}
+        self.has_joined = asyncio.Event()
 
     async def run(self) -> None:
         """Probe the front of the list, doubling the number of probes while all are served."""
@@ -58,6 +59,9 @@ class WaitingList:
             else:
                 probe_count = max(1, served_count)
                 await asyncio.sleep(_PROBE_INTERVAL_S)
+                if not self.trackers:
+                    self.has_joined.clear()
+                    await self.has_joined.wait()
 
     def select_trackers(self, count: int) -> list["DemandTracker"]:
         return list(islice(self.trackers, count))
@@ -372,3 +376,4 @@ class DemandTracker:
         self._waiting_list = waiting_list
         if waiting_list is not None:
             waiting_list.trackers[self] = None
+            waiting_list.has_joined.set()
