@@ -195,6 +195,7 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     from rollex.gateway.metrics import count_connected_workers
     from rollex.gateway.server import GatewayOptions, run_gateway
     from rollex.gateway.weights import Relay, WeightServiceOptions
+    from rollex.huge_pages import HeapCollapser
     from rollex.weights.swarm.pacing import BYTES_PER_MBIT
 
     gateway = config.gateway
@@ -222,6 +223,7 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
 
     async def serve(clients: Clients) -> None:
         cell = clients.cells[config.cell_index]
+        HeapCollapser().start_timer()
         await run_gateway(options, cell.ledger, cell.blobs, clients.cells[0])
 
     async def check_health(clients: CellClients) -> None:

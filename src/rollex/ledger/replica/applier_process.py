@@ -20,9 +20,9 @@ import msgspec
 import psutil
 
 from rollex.exchange.machine import Exchange
+from rollex.huge_pages import HeapCollapser
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.replica.applier import Applier, Job
-from rollex.ledger.replica.huge_pages import HeapCollapser
 from rollex.protocol.errors import RollexError
 from rollex.subprocesses import FRAME_HEADER, encode_frame, exit_with_parent, read_frames
 

@@ -8,14 +8,15 @@ from unittest.mock import Mock
 
 import pytest
 
-from rollex.ledger.replica import huge_pages
-from rollex.ledger.replica.huge_pages import are_huge_pages_allowed
+from rollex import huge_pages
+from rollex.huge_pages import are_huge_pages_allowed
+from tests.support.waiting import wait_until
 
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
 PROGRAM = """
 import os, re, time
 from pathlib import Path
-from rollex.ledger.replica import huge_pages
+from rollex import huge_pages
 
 def count_huge_kib():
     return int(re.search(r"AnonHugePages: +(\\d+)", Path("/proc/self/smaps_rollup").read_text())[1])
@@ -92,3 +93,14 @@ def test_collapser_takes_a_fifth_of_the_time_and_repeats_only_new_ranges(monkeyp
     assert call_times_ms == pytest.approx(
         [1000, 1050, 1100, 2100, 31_100, 31_150, 31_200, 31_250], abs=40
     )
+
+
+async def test_timer_collapses_every_range(monkeypatch):
+    libc = Mock()
+    monkeypatch.setattr(huge_pages, "_libc", libc)
+    monkeypatch.setattr(huge_pages, "MIN_HEAP_BYTES", 0)
+    monkeypatch.setattr(huge_pages, "are_huge_pages_allowed", lambda: True)
+    monkeypatch.setattr(huge_pages, "_has_child_process", lambda: False)
+    monkeypatch.setattr(huge_pages, "_list_heap_ranges", lambda: range(3))
+    huge_pages.HeapCollapser().start_timer()
+    await wait_until(lambda: libc.madvise.call_count >= 3)

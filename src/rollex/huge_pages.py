@@ -1,10 +1,11 @@
-"""Keeps the applier's heap in huge pages, on Linux 6.1 or later.
+"""Keeps an applier's or a gateway's heap in huge pages, on Linux 6.1 or later.
 
-The state machine visits scattered objects, and a TLB miss is slow in a virtual machine. Python's
-arenas are too small to get huge pages when they are mapped, and each snapshot's fork splits them
-again (journal/fleet-cost.md).
+Both visit scattered objects, and a TLB miss is slow in a virtual machine. Python's arenas are too
+small to get huge pages when they are mapped, and each snapshot's fork splits them again
+(journal/fleet-cost.md, journal/gateway-cpu.md).
 """
 
+import asyncio
 import ctypes
 import mmap
 import os
@@ -12,7 +13,7 @@ import time
 from pathlib import Path
 
 HUGE_PAGE_BYTES = 2 * 2**20
-# An applier that reaches neither has little load, so it would only get the pauses.
+# A process that reaches neither has little load, so it would only get the pauses.
 MIN_HEAP_BYTES = 128 * 2**20
 MIN_CPU_SHARE = 0.5
 PASS_INTERVAL_S = 1.0
@@ -21,6 +22,7 @@ PASS_INTERVAL_S = 1.0
 FULL_PASS_INTERVAL_S = 30.0
 # Copying one range pauses the process for 1 to 10 ms.
 MAX_TIME_SHARE = 0.2
+_MIN_TIMER_DELAY_S = 0.02
 
 _MADV_COLLAPSE = 25
 _SYSTEM_SETTING_PATH = Path("/sys/kernel/mm/transparent_hugepage/enabled")
@@ -36,6 +38,13 @@ class HeapCollapser:
         self._covered_addresses: set[int] = set()
         self._full_pass_at = self._listed_at
         os.register_at_fork(after_in_parent=self._covered_addresses.clear)
+
+    def start_timer(self) -> None:
+        """Collapse for as long as the current event loop runs."""
+        if self._is_enabled:
+            self.collapse_next_range()
+            delay_s = max(self._due_at - time.monotonic(), _MIN_TIMER_DELAY_S)
+            asyncio.get_running_loop().call_later(delay_s, self.start_timer)
 
     def collapse_next_range(self) -> None:
         """Call it between jobs. It does nothing while a child shares the heap's pages."""
