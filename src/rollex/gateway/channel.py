@@ -137,7 +137,8 @@ class Channel:
                 if await dispatcher.run():
                     return True
                 frame = await self._receive_frame()
-                dispatcher.uncharged_bytes -= _count_wire_bytes(frame)
+                byte_count = len(frame.data) if frame.type is _BINARY else 0
+                dispatcher.uncharged_bytes -= _count_wire_bytes(byte_count)
                 if frame.type in _CONTROL_FRAME_TYPES and not self.is_closed:
                     self._answer_control_frame(frame)
                 elif (message := self._decode_data_frame(frame)) is None:
@@ -239,7 +240,8 @@ class _Dispatcher(ForwardingProtocol):
 
     async def run(self) -> bool:
         """Return True if the handler has, or False once the channel must take the next frame."""
-        result = self._result = asyncio.get_running_loop().create_future()
+        result: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._result = result
         self.data_received(b"")
         is_done = await result
         if self._error is not None:
@@ -269,7 +271,7 @@ class _Dispatcher(ForwardingProtocol):
                 # With a buffered frame, the coroutine returns in its first step.
                 next(queue.read().__await__(), None)
                 channel.last_received_at = budget.spend_units(1 + len(frame.data) / BYTES_PER_UNIT)
-                self.uncharged_bytes -= _count_wire_bytes(frame)
+                self.uncharged_bytes -= _count_wire_bytes(len(frame.data))
                 if self._handle_message(_decode_frame(frame.data)):
                     self._finish(True)
         except Exception as error:
@@ -292,8 +294,7 @@ class _Dispatcher(ForwardingProtocol):
             result.set_result(is_done)
 
 
-def _count_wire_bytes(frame: WSMessage) -> int:
-    byte_count = len(frame.data) if frame.type is _BINARY else 0
+def _count_wire_bytes(byte_count: int) -> int:
     return byte_count + byte_count // 8 + _FRAME_OVERHEAD_BYTES
 
 

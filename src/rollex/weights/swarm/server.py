@@ -141,13 +141,13 @@ class ChunkServer:
         response._send_headers_immediately = byte_count > MIN_RUN_BYTES
         loop = asyncio.get_running_loop()
         stream = self._source.stream_chunks(index_digest, index, chunks, priority)
+        watcher: asyncio.Handle | asyncio.Task[None]
 
         def start_watcher() -> None:
             nonlocal watcher
             watcher = asyncio.create_task(self._abort_when_refused(request, index_digest))
 
         # Most streams end before the first check, and then need no task.
-        watcher: asyncio.Handle | asyncio.Task[None]
         watcher = loop.call_later(TOKEN_CHECK_INTERVAL_S, start_watcher)
         try:
             async with asyncio.timeout(2 * STREAM_TIMEOUT_S) as timeout, aclosing(stream):
