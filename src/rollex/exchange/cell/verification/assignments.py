@@ -76,10 +76,11 @@ def _renew_leases(
     state: CellState, verifier: Verifier, is_audit: bool, sample_ids: list[int]
 ) -> None:
     assignments, checks = verifier.assignments[is_audit], state.verification.get_checks(is_audit)
+    renewed_at_ms, time_ms = assignments.renewed_at_ms, state.time_ms
     for sample_id in sample_ids:
-        if sample_id in assignments.assigned_at_ms:
-            has_expired = assignments.renewed_at_ms.pop(sample_id, None) is None
-            assignments.renewed_at_ms[sample_id] = assignments.last_progress_ms = state.time_ms
+        has_expired = renewed_at_ms.pop(sample_id, None) is None
+        if not has_expired or sample_id in assignments.assigned_at_ms:
+            renewed_at_ms[sample_id] = assignments.last_progress_ms = time_ms
             if has_expired and sample_id in checks:
                 update_queue(state, is_audit, sample_id, checks[sample_id])
 
@@ -128,10 +129,12 @@ def _take_from_queue(
     sample_ids = list(islice(_iterate_assignable_ids(state, verifier_id, is_audit, key), count))
     checks = verification.get_checks(is_audit)
     for sample_id in sample_ids:
-        del queue[sample_id]
         checks[sample_id].queue_key = None
-    if not queue:
+    if len(sample_ids) == len(queue):
         del verification.queues[is_audit][key]
+    else:
+        for sample_id in sample_ids:
+            del queue[sample_id]
     assignments = verification.verifiers[verifier_id].assignments[is_audit]
     times_ms = dict.fromkeys(sample_ids, state.time_ms)
     assignments.assigned_at_ms |= times_ms

@@ -1,9 +1,7 @@
 """Holds the riskiest rescored samples for a moment, so that idle verifiers can re-execute them."""
 
 import math
-from collections.abc import Iterable
-from itertools import islice
-from operator import itemgetter
+from itertools import compress, islice
 
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.exchange.cell.verification.state import Check, VerificationState
@@ -81,8 +79,7 @@ def select_spare_audits(state: CellState, count: int) -> list[int]:
         verification.hold_credit + _HOLDS_PER_SPARE_AUDIT * count, 4 * _MIN_CANDIDATE_COUNT
     )
     # Ranks the holds that end next; the others come to the front later.
-    candidates = islice(verification.hold_risks.items(), max(_MIN_CANDIDATE_COUNT, 8 * count))
-    return [sample_id for sample_id, _ in _list_riskiest(candidates, count)]
+    return _list_riskiest(verification.hold_risks, count, max(_MIN_CANDIDATE_COUNT, 8 * count))
 
 
 def _select_candidates(
@@ -91,11 +88,19 @@ def _select_candidates(
     free_count = _MIN_CANDIDATE_COUNT - len(verification.hold_risks)
     count = max(free_count, -(-len(risks) // _SAMPLES_PER_HOLD), verification.hold_credit)
     verification.hold_credit = max(0, verification.hold_credit - min(count, len(risks)))
-    return risks if count >= len(risks) else dict(_list_riskiest(risks.items(), count))
+    if count >= len(risks):
+        return risks
+    return {sample_id: risks[sample_id] for sample_id in _list_riskiest(risks, count, len(risks))}
 
 
-def _list_riskiest(risks: Iterable[tuple[int, float]], count: int) -> list[tuple[int, float]]:
-    return sorted(risks, key=itemgetter(1), reverse=True)[:count]
+def _list_riskiest(risks: dict[int, float], count: int, candidate_count: int) -> list[int]:
+    """Rank the first `candidate_count`. Sorting their risks alone is faster than sorting pairs."""
+    values = [*islice(risks.values(), candidate_count)]
+    if not (count and values):
+        return []
+    min_risk = sorted(values)[-min(count, len(values))]
+    sample_ids = compress(risks, map(min_risk.__le__, values))
+    return sorted(sample_ids, key=risks.__getitem__, reverse=True)[:count]
 
 
 def _remove_holds(verification: VerificationState, sample_ids: list[int]) -> None:
