@@ -466,8 +466,8 @@ def check_invariants(state):
     assert sorted(prepared_ids) == sorted(state.batches.prepared_ids)
     assert all(state.samples[key].state is SampleState.CLAIMED for key in prepared_ids)
     for group in state.scheduling.groups.values():
-        if (claim := group.whole_claim) and group.claimed_count == len(claim.sample_ids):
-            members = list_claimed_samples(state, claim.sample_ids)
+        if (claim := group.whole_claim) and group.claimed_count == claim.statistics.count:
+            members = list_claimed_samples(state, msgspec.msgpack.decode(claim.encoded_ids))
             assert claim == describe_whole_claim(group, members)
             assert claim.statistics.count == group.unfinished_count and group.first_part is None
 

@@ -12,7 +12,8 @@ from functools import lru_cache
 from blake3 import blake3
 
 from rollex.exchange.cell.batches.rewards import is_split, list_other_members
-from rollex.exchange.cell.batches.state import FirstPart, WholeClaim
+from rollex.exchange.cell.batches.state import FirstPart
+from rollex.exchange.cell.batches.whole_claims import WholePart
 from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.protocol.batches import BatchContents
@@ -32,19 +33,19 @@ _PROBLEM_SET = BaselineKind.PROBLEM_SET
 def add_baselines(
     state: CellState,
     batch: BatchContents,
-    whole_claims: list[tuple[Group, WholeClaim]],
+    whole_parts: list[WholePart],
     parts: list[tuple[Group, list[Sample]]],
 ) -> None:
     """Fill `batch.baselines` and `batch.set_rewards`, given the members of each of its groups."""
     set_stops, priors = list_set_stops(state), state.reward_priors
     has_prior = state.settings.baseline is _PROBLEM_SET
     set_rewards: defaultdict[str, list[float | None]] = defaultdict(list)
-    for group, claim in whole_claims:
+    for group, claim, sample_ids in whole_parts:
         key = build_scorer_key(set_stops, group)
         if has_prior and (prior := priors.get(key, _NO_REWARDS)).count:
             baseline = _build_baseline(claim.statistics, prior)
-            batch.baselines |= dict.fromkeys(claim.sample_ids, baseline)
-        set_rewards[key] += claim.rewards
+            batch.baselines |= dict.fromkeys(sample_ids, baseline)
+        add_set_rewards(batch.set_rewards, key, claim.statistics)
     for group, members in parts:
         key = build_scorer_key(set_stops, group)
         statistics, prior = batch.statistics[group.group_id], priors.get(key, _NO_REWARDS)

@@ -65,15 +65,15 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
             f"the batch is for step {batch_id.step}, but the cell's open step is {state.version}",
         )
     batch = BatchContents([], {}, forwarded_ban_count=state.forwarded_ban_count)
-    whole_claims, other_ids = take_whole_claims(state, request)
-    for group, claim in whole_claims:
-        batch.sample_ids += claim.sample_ids
+    whole_parts, other_ids = take_whole_claims(state, request)
+    for group, claim, sample_ids in whole_parts:
+        batch.sample_ids += sample_ids
         batch.reexecuted_ids += claim.reexecuted_ids
         batch.statistics[group.group_id] = claim.statistics
     # Before the others are selected, since they may repeat these.
     state.batches.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
     parts = select_members(state, request, other_ids, batch.statistics)
-    add_baselines(state, batch, whole_claims, parts)
+    add_baselines(state, batch, whole_parts, parts)
     _add_members(state, batch, [sample for _, members in parts for sample in members])
     state.batches.prepared_batches[batch_id] = batch
     return PreparedPart(**asdict(batch), ban_count=len(state.bans))

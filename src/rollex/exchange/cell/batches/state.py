@@ -27,9 +27,9 @@ class FirstPart(Struct, array_like=True, gc=False):
 class WholeClaim(Struct, array_like=True, gc=False):
     """All members of a group, as of the claim that took them together."""
 
-    sample_ids: list[int]
-    rewards: list[float | None]
-    reexecuted_ids: list[int]
+    # In MessagePack, since each element of a list would cost the seal a cache miss.
+    encoded_ids: bytes
+    reexecuted_ids: tuple[int, ...]
     min_version: int
     statistics: GroupStatistics
 

@@ -4,6 +4,8 @@ A learner claims while it trains, and then waits for the seals of a whole step. 
 what the seal needs (journal/step-end.md).
 """
 
+import msgspec
+
 from rollex.exchange.cell.batches.state import WholeClaim
 from rollex.exchange.cell.lifecycle import GroupPart
 from rollex.exchange.cell.scheduling.state import Group
@@ -11,6 +13,11 @@ from rollex.exchange.cell.state import CellState
 from rollex.protocol.commands import SealRequest
 from rollex.protocol.rewards import add_rewards
 from rollex.protocol.samples import Sample
+
+# A group, the record of its claim, and the IDs of its members.
+WholePart = tuple[Group, WholeClaim, list[int]]
+
+_encode = msgspec.msgpack.Encoder().encode
 
 
 def record_whole_claims(parts: list[GroupPart]) -> None:
@@ -31,7 +38,7 @@ def describe_whole_claim(group: Group, members: list[Sample]) -> WholeClaim:
         if sample.version < min_version:
             min_version = sample.version
     statistics = add_rewards(group.statistics, rewards)
-    return WholeClaim(sample_ids, rewards, reexecuted_ids, min_version, statistics)
+    return WholeClaim(_encode(sample_ids), tuple(reexecuted_ids), min_version, statistics)
 
 
 def discard_whole_claim(state: CellState, sample: Sample) -> None:
@@ -39,9 +46,7 @@ def discard_whole_claim(state: CellState, sample: Sample) -> None:
     state.get_group(sample.task_id).whole_claim = None
 
 
-def take_whole_claims(
-    state: CellState, request: SealRequest
-) -> tuple[list[tuple[Group, WholeClaim]], list[int]]:
+def take_whole_claims(state: CellState, request: SealRequest) -> tuple[list[WholePart], list[int]]:
     """Return the groups that `request` seals as they were claimed, and its other sample IDs."""
     get_sample, get_group = state.samples.get, state.scheduling.groups.get
     group_size, excepted_ids = state.settings.group_size, _collect_excepted_ids(state, request)
@@ -52,13 +57,13 @@ def take_whole_claims(
             and (group := get_group(sample.task_id // group_size)) is not None
             and (claim := group.whole_claim) is not None
             # A ban, an audit, an expiry or a release of a member lowers `claimed_count`.
-            and group.claimed_count == (count := len(claim.sample_ids))
+            and group.claimed_count == (count := claim.statistics.count)
             and claim.min_version >= state.min_version
-            and claim.sample_ids == (member_ids := sample_ids[start : start + count])
+            and claim.encoded_ids == _encode(member_ids := sample_ids[start : start + count])
             and excepted_ids.isdisjoint(member_ids)
         ):
             group.whole_claim = None
-            taken.append((group, claim))
+            taken.append((group, claim, member_ids))
             start += count
         else:
             other_ids.append(sample_ids[start])

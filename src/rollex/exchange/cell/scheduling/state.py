@@ -121,7 +121,7 @@ class Group(Struct, array_like=True, gc=False):
     first_part: FirstPart | None = None
     # Like `reported_failures`, for leases that aged out while the fleet's samples were long.
     age_outs: TaskWorkerPairs = ()
-    # Valid while `claimed_count` equals its number of samples. None once a member is prepared.
+    # Valid while `claimed_count` equals its `statistics.count`. None once a member is prepared.
     whole_claim: WholeClaim | None = None
 
 
