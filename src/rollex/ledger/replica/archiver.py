@@ -23,6 +23,10 @@ _POLL_S = 30.0
 SAMPLES_PER_READ = SAMPLES_PER_ARCHIVE_PAGE // 4
 # With one page at a time, a busy ledger's latency would keep the archiver behind the intake.
 _MAX_CONCURRENT_PAGES = 8
+# A checkpoint finishes a step's pages at once, and encoding each blocks the leader's event loop.
+# So the waiting pages start evenly over this time, and at most the second time apart.
+_BACKLOG_DURATION_S = 10.0
+_MAX_PAGE_INTERVAL_S = 0.2
 # While every listed page is being archived.
 _LIST_INTERVAL_S = 0.1
 _RETRY_DELAY_S = 1.0
@@ -67,6 +71,9 @@ async def run_archiver(ledger: LedgerClient, blobs: BlobClient) -> None:
                 await slots.acquire()
                 running_indexes.add(page_index)
                 tasks.create_task(archive_and_release(page_index))
+                await asyncio.sleep(
+                    min(_BACKLOG_DURATION_S / len(page_indexes), _MAX_PAGE_INTERVAL_S)
+                )
 
 
 async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int) -> None:
