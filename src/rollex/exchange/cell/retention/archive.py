@@ -17,7 +17,7 @@ from rollex.protocol.samples import EXPORTABLE_STATES, Sample, SampleState, get_
 _CONSUMED = SampleState.CONSUMED
 # Unpinning a bundle costs as much as adding this many samples to `released_payloads`.
 _TOTALLED_SAMPLES_PER_BUNDLE = 4
-_MAX_RELEASED_BUNDLES = 32_768
+_MAX_RELEASED_BUNDLES = 131_072
 
 
 def register_sample(state: CellState, sample: Sample, page_index: int) -> None:
