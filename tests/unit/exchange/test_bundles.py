@@ -1,6 +1,9 @@
 """What a bundle keeps on the disks, and for how long."""
 
+import pytest
+
 from rollex.exchange.blobs import BlobState
+from rollex.exchange.cell.scheduling import admission
 from rollex.protocol.pages import decode_page, drop_payload_locations, encode_page
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings
@@ -78,3 +81,18 @@ def test_old_page_keeps_only_the_locations_of_evidence():
     excluded = create_sample(b"b", 2, state=SampleState.EXCLUDED, **location)
     page = drop_payload_locations(encode_page([consumed, excluded]))
     assert decode_page(page) == [create_sample(b"a", 1, state=SampleState.CONSUMED), excluded]
+
+
+@pytest.mark.parametrize(
+    ("step_mb", "free_mb", "expected_limit_mb"),
+    [(10, 26, 10), (10, 19, 9), (10, 0, 2), (1, 19, 9), (30, 41, 10), (30, 37, 7)],
+)
+def test_released_payloads_shorten_the_wait_only_by_the_space_that_is_missing(
+    monkeypatch, step_mb, free_mb, expected_limit_mb
+):
+    """Of 80 MB for blobs, waiting samples may take 10. Released payloads exceed their 10 by 8."""
+    state = Harness(retention=RetentionSettings(disk_limit_mb=100)).state
+    state.retention.mean_payload_size, state.scheduling.last_consumed_count = 1e6, step_mb
+    state.blobs.unused_bytes = 18 * 10**6
+    monkeypatch.setattr(admission, "count_available_bytes", lambda _state: free_mb * 1e6)
+    assert -admission.count_excess_waiting_samples(state) == pytest.approx(expected_limit_mb)

@@ -41,10 +41,13 @@ def count_excess_waiting_samples(state: CellState) -> float:
     blob_limit_bytes = get_blob_limit_bytes(state.settings)
     limit_bytes = blob_limit_bytes * _WAITING_SHARE_OF_BLOBS
     # They keep the released payloads of their bundles, which get an equal share of their own.
-    # More is allowed while half of the space is free (journal/payload-bundles.md).
-    excess_bytes = state.blobs.unused_bytes - limit_bytes
-    if excess_bytes > 0 and count_available_bytes(state) < blob_limit_bytes / 2:
-        limit_bytes = max(0, limit_bytes - excess_bytes)
+    # More is allowed while space is free: half of it, or two steps' if that is over a quarter
+    # (journal/payload-bundles.md, journal/step-end.md).
+    if (excess_bytes := state.blobs.unused_bytes - limit_bytes) > 0:
+        step_bytes = state.scheduling.last_consumed_count * state.retention.mean_payload_size
+        min_free_bytes = min(max(2 * step_bytes, blob_limit_bytes / 4), blob_limit_bytes / 2)
+        excess_bytes = min(excess_bytes, min_free_bytes - count_available_bytes(state))
+        limit_bytes = max(0, limit_bytes - max(0, excess_bytes))
     return waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size)
 
 
