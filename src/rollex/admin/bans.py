@@ -27,6 +27,7 @@ from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMM
 from rollex.protocol.queries import (
     CountConsumedSamples,
     GetPosition,
+    GetStatus,
     HasPreparedSamples,
     ListBans,
     ListRestartPoints,
@@ -69,10 +70,12 @@ class WorkerImpact(Struct):
     # The worker's consumed samples that are not listed, since they precede the steps read.
     earlier_consumed_count: int
     # Its consumed samples of earlier runs, if this run started from an earlier run's checkpoint.
-    # None if they are unknown, because 0.5.0 kept only the count of its account.
+    # None if they are unknown: 0.5.0 kept only the count of its account, or a cell is abandoned.
     inherited_consumed_count: int | None = 0
     # Its audits and disputed scores that ended without a decision, in all runs.
     undecided_check_count: int = 0
+    # No count includes their samples, and the ledger does not record which machines they had.
+    abandoned_cell_indexes: list[int] = []
 
     def add_impact(self, other: "WorkerImpact") -> None:
         """Add that of another ID of the same machine."""
@@ -93,6 +96,11 @@ class WorkerImpact(Struct):
 
     def find_last_run_clean_version(self, versions: list[int]) -> int | None:
         """Like `find_last_clean_version`, for the samples of the current run only."""
+        if self.abandoned_cell_indexes:
+            versions = [version for version in versions if version == 0]
+        return self.find_last_version_before_counted_samples(versions)
+
+    def find_last_version_before_counted_samples(self, versions: list[int]) -> int | None:
         first_version = (
             1 if self.earlier_consumed_count else min(self.consumed_counts, default=sys.maxsize)
         )
@@ -225,6 +233,7 @@ async def fetch_ban_report(
         impact.add_impact(await trace_worker(cell, bans, step_count, worker.worker_id))
         impact.undecided_check_count += await _count_undecided_checks(cell, worker.worker_id)
     impact.inherited_consumed_count = await count_inherited_samples(clients, workers)
+    impact.abandoned_cell_indexes = await _list_abandoned_cell_indexes(clients)
     # Cell 0 ends a run before any other cell does.
     await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
     ban = bans[-1]
@@ -249,11 +258,18 @@ async def count_inherited_samples(clients: Clients, workers: list[WorkerSummary]
     points = await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)
     if points.start is None:
         return 0
+    if await _list_abandoned_cell_indexes(clients):
+        return None
     if b"" not in points.ancestor_run_ids:
         workers = [each for each in workers if each.last_consumed_run_id in points.ancestor_run_ids]
     elif await _count_unattributed_samples(clients, workers[-1]) > 0:
         return None
     return sum(each.ended_runs_consumed_count for each in workers)
+
+
+async def _list_abandoned_cell_indexes(clients: Clients) -> list[int]:
+    status = await clients.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
+    return status.abandoned_cell_indexes
 
 
 async def _count_unattributed_samples(clients: Clients, worker: WorkerSummary) -> int:

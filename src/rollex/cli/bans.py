@@ -134,12 +134,21 @@ def report_ban(
     if is_json:
         print_json(fields | asdict(impact))
         return
-    if impact.inherited_consumed_count is None:
+    is_count_unknown = impact.inherited_consumed_count is None or impact.abandoned_cell_indexes
+    if is_count_unknown and fields["last_clean_checkpoint"] is None:
         fields["last_clean_checkpoint"] = "unknown"
     fields["undecided_check_count"] = impact.undecided_check_count
     print_fields(fields | {"excluded_sample_ids": impact.excluded_sample_ids})
     print()
-    if impact.inherited_consumed_count is None:
+    if impact.abandoned_cell_indexes:
+        version = impact.find_last_version_before_counted_samples(kept_versions)
+        print(
+            "The records of the abandoned cells are lost. If this machine was ever in one of them, "
+            "any trained version may include samples that are not counted here. Otherwise the "
+            "last checkpoint without its samples of this run is "
+            f"{'not kept' if version is None else version}."
+        )
+    elif impact.inherited_consumed_count is None:
         print(
             "It is unknown whether the checkpoint that this run started from includes the worker's "
             "samples: a run that 0.5.0 ended trained on samples of its account."
@@ -152,7 +161,8 @@ def report_ban(
     if impact.earlier_consumed_count:
         print(f"{impact.earlier_consumed_count} earlier samples are not listed; raise --steps.")
     elif not impact.consumed_counts:
-        print("None of the worker's samples were trained on in this run.")
+        if not impact.abandoned_cell_indexes:
+            print("None of the worker's samples were trained on in this run.")
         return
     print_table(
         ["WENT INTO VERSION", "SAMPLES", "NOT RE-EXECUTED"],

@@ -132,3 +132,42 @@ async def test_running_dashboard_drops_the_accounts_and_bans_of_an_abandoned_cel
             await poll_until(lambda: shows_counts(0, 0))
         finally:
             task.cancel()
+
+
+async def test_report_calls_no_checkpoint_clean_that_has_samples_of_an_abandoned_cell(tmp_path):
+    async with LocalCluster(tmp_path, cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        flags = ["--config", cluster.directory]
+        await train_steps(cluster.config_path, 0)
+        await wait_for_cell(cluster, 1, lambda status: status.cell_count == 2)
+        for index, account in enumerate(["ana", "bob"]):
+            process_name = f"worker-{len(cluster.processes)}"
+            await start_worker(cluster, "laptop", account)
+            await wait_for_cell(cluster, index, lambda status: status.online_worker_count)
+        samples = []
+        while not any(get_sample_cell_index(each.record.sample_id) for each in samples):
+            samples = await train_steps(cluster.config_path, 1)
+        await cluster.stop_process(process_name)
+        await kill_second_cell(cluster)
+        await run_rollex("cell", "abandon", 1, "--yes", *flags)
+        cluster.start_process(process_name)
+        [machine] = await poll_until(lambda: run_rollex_json("account", "machines", "bob", *flags))
+        public_key = machine["public_key"]
+        await run_rollex("ban", "add", public_key, "--reason=poisoner", *flags)
+
+        report = await run_rollex_json("ban", "report", public_key, *flags)
+        assert report["last_clean_checkpoint"] in (None, 0)
+        assert report["last_checkpoint_clean_in_run"] in (None, 0)
+        assert report["abandoned_cell_indexes"] == [1]
+        text = (await run_rollex("ban", "report", public_key, *flags)).stdout
+        assert "abandoned cells are lost" in text
+        assert "None of the worker's samples" not in text
+
+        await run_rollex("ban", "remove", public_key, *flags)
+        version = (await run_rollex_json("status", *flags))["version"]
+        await run_rollex("run", "new", "--yes", "--from-version", version, *flags)
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+        await run_rollex("ban", "add", public_key, "--reason=poisoner", *flags)
+        report = await run_rollex_json("ban", "report", public_key, *flags)
+        assert report["inherited_consumed_count"] is None
+        assert report["last_clean_checkpoint"] is None
