@@ -84,15 +84,15 @@ def test_old_page_keeps_only_the_locations_of_evidence():
 
 
 @pytest.mark.parametrize(
-    ("step_mb", "free_mb", "expected_limit_mb"),
-    [(10, 26, 10), (10, 19, 9), (10, 0, 2), (1, 19, 9), (30, 41, 10), (30, 37, 7)],
+    ("free_mb", "claimed_mb", "expected_limit_mb"),
+    [(41, 0, 10), (39, 0, 2), (30, 11, 10), (30, 9, 2), (19, 30, 2)],
 )
-def test_released_payloads_shorten_the_wait_only_by_the_space_that_is_missing(
-    monkeypatch, step_mb, free_mb, expected_limit_mb
+def test_claimed_samples_count_as_free_space_up_to_a_quarter(
+    monkeypatch, free_mb, claimed_mb, expected_limit_mb
 ):
     """Of 80 MB for blobs, waiting samples may take 10. Released payloads exceed their 10 by 8."""
     state = Harness(retention=RetentionSettings(disk_limit_mb=100)).state
-    state.retention.mean_payload_size, state.scheduling.last_consumed_count = 1e6, step_mb
+    state.retention.mean_payload_size, state.state_counts[SampleState.CLAIMED] = 1e6, claimed_mb
     state.blobs.unused_bytes = 18 * 10**6
     monkeypatch.setattr(admission, "count_available_bytes", lambda _state: free_mb * 1e6)
     assert -admission.count_excess_waiting_samples(state) == pytest.approx(expected_limit_mb)

@@ -4,6 +4,7 @@ from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
 from rollex.exchange.cell.retention.disk_space import (
     count_available_bytes,
     count_free_bytes,
+    estimate_sealed_bytes,
     estimate_step_bytes,
     get_blob_limit_bytes,
 )
@@ -41,13 +42,10 @@ def count_excess_waiting_samples(state: CellState) -> float:
     blob_limit_bytes = get_blob_limit_bytes(state.settings)
     limit_bytes = blob_limit_bytes * _WAITING_SHARE_OF_BLOBS
     # They keep the released payloads of their bundles, which get an equal share of their own.
-    # More is allowed while space is free: half of it, or two steps' if that is over a quarter
-    # (journal/payload-bundles.md, journal/step-end.md).
-    if (excess_bytes := state.blobs.unused_bytes - limit_bytes) > 0:
-        step_bytes = state.scheduling.last_consumed_count * state.retention.mean_payload_size
-        min_free_bytes = min(max(2 * step_bytes, blob_limit_bytes / 4), blob_limit_bytes / 2)
-        excess_bytes = min(excess_bytes, min_free_bytes - count_available_bytes(state))
-        limit_bytes = max(0, limit_bytes - max(0, excess_bytes))
+    # More is allowed while half of the space is free (journal/payload-bundles.md).
+    excess_bytes = state.blobs.unused_bytes - limit_bytes
+    if excess_bytes > 0 and _estimate_free_bytes_after_step(state) < blob_limit_bytes / 2:
+        limit_bytes = max(0, limit_bytes - excess_bytes)
     return waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size)
 
 
@@ -73,6 +71,16 @@ def update_pace(state: CellState, total_count: int, wait_ms: int) -> None:
     state.scheduling.step_duration_ms = max(
         100, (state.scheduling.step_duration_ms + elapsed_ms) // 2
     )
+
+
+def _estimate_free_bytes_after_step(state: CellState) -> float:
+    """Add what the learner has claimed or sealed, up to a quarter of the space.
+
+    The sum does not vary within a step, so no seal hands back what was claimed to save space.
+    """
+    claimed_count = state.state_counts[CLAIMED] - len(state.batches.prepared_ids)
+    taken_bytes = claimed_count * state.retention.mean_payload_size + estimate_sealed_bytes(state)
+    return count_available_bytes(state) + min(taken_bytes, get_blob_limit_bytes(state.settings) / 4)
 
 
 def _is_step_short_of_tasks(state: CellState) -> bool:
