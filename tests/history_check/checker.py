@@ -1083,6 +1083,9 @@ class Run:
             if name in forger_names or reputation <= min_reputation * (1 + deduction_counts[name]):
                 continue
             causes = [t for n in history.names_by_account[account] for t in history.ban_causes[n]]
+            if history.names_by_account[account] & history.abandoned_names:
+                # The ban of an unknown account costs all of the abandoned cell's their reputation.
+                causes += [event["time"] for event in history.events["abandonment"]]
             if history.has_disk_limit:
                 # The limit may have ended an audit that has no verdict.
                 causes += [e["time"] for e in self.list_pending_checks(name, 1e98, math.inf)]
@@ -1510,17 +1513,19 @@ class Run:
             self.check_clean_checkpoints(command, name, min(steps, default=math.inf))
             if self.final is None or self.history.may_be_lifted(name, command["time"], math.inf):
                 continue
-            lost_steps = [
-                step
+            lost_ids = set()
+            if self.history.follows_abandonment(command["time"]):
+                lost_ids = {*filter(self.history.is_abandoned, {*self.records, *self.trained})}
+            counts = Counter(
+                str(step + 1)
                 for key, (step, _, reveal) in self.trained.items()
-                if reveal["name"] == name and self.history.is_abandoned(key)
-            ]
-            counts = Counter(str(s + 1) for s in steps) - Counter(str(s + 1) for s in lost_steps)
+                if reveal["name"] == name and step <= max_step and key not in lost_ids
+            )
             excluded_ids = sorted(
                 key
                 for key, record in self.records.items()
                 if record["state"] == "excluded"
-                and not self.history.is_abandoned(key)
+                and key not in lost_ids
                 and self.find_reveal(key, record["digest"])[1]["name"] == name
             )
             if (report["excluded_sample_ids"], report["consumed_counts"]) != (excluded_ids, counts):
@@ -1550,6 +1555,9 @@ class Run:
             errors.append(f"step {first_step} has {name}")
         reads = (e for e in self.events["kept_versions"] if e["report_time"] == command["time"])
         clean_versions = [each for read in reads for each in read["versions"] if each <= first_step]
+        # After `cell abandon`, the ledger cannot tell whose samples a trained version has.
+        has_lost_records = self.history.follows_abandonment(command["time"])
+        clean_versions = [each for each in clean_versions if not (each and has_lost_records)]
         is_too_old = max(clean_versions, default=-1) > (-1 if version is None else version)
         if is_too_old and not report["earlier_consumed_count"]:
             errors.append(f"the kept checkpoints {clean_versions} are clean")
@@ -1558,9 +1566,10 @@ class Run:
             reveals = self.history.events["reveal"]
             max_count = sum(e["name"] == name and e["run_id"] != self.run_id for e in reveals)
         count, min_count = report["inherited_consumed_count"], self.count_inherited_samples()[name]
-        if count is None or not min_count <= count <= max_count:
+        may_be_unknown = has_lost_records and self.find_start_point()
+        if not (may_be_unknown if count is None else min_count <= count <= max_count):
             errors.append(f"expected an inherited_consumed_count of {min_count}..{max_count}")
-        if report["last_clean_checkpoint"] != (expected := None if count else version):
+        if report["last_clean_checkpoint"] != (expected := version if count == 0 else None):
             errors.append(f"expected last_clean_checkpoint {expected}")
         if errors:
             self.report_violation("T16", f"{errors}: {report}")
