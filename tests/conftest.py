@@ -1,6 +1,7 @@
 import gc
 import os
 import signal
+import sys
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -25,6 +26,12 @@ SLOWEST_TEST_PREFIXES = ("tests/simulation/", "tests/unit/forgery/")
 def pytest_collection_modifyitems(items):
     """Start the slowest tests first, so that all xdist workers finish at about the same time."""
     items.sort(key=lambda item: not item.nodeid.startswith(SLOWEST_TEST_PREFIXES))
+
+
+def pytest_collectreport(report):
+    """pytest leaves a skipped module half imported. Without it, its importers are skipped too."""
+    if report.skipped:
+        sys.modules.pop(report.nodeid.removesuffix(".py").replace("/", "."), None)
 
 
 def pytest_xdist_auto_num_workers():
