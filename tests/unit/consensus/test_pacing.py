@@ -8,6 +8,8 @@ import pytest
 from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState
 from rollex.consensus.leader import Leader
+from rollex.consensus.log import Snapshot
+from rollex.consensus.messages import AppendReply
 from rollex.ledger.client.replica_protocol import NOT_LEADER
 from rollex.ledger.replica.calls import Call
 from rollex.ledger.replica.core import ReplicaCore
@@ -56,3 +58,15 @@ def test_ticks_can_release_samples_faster_than_they_are_revealed(reveal_count):
     assert commands.count(b"intake") == 100
     limits = [decode_log_command(data).command.limit for data in commands if data != b"intake"]
     assert sum(limits) > 100 * reveal_count
+
+
+def test_snapshots_wait_only_for_a_follower_that_is_receiving_the_current_one():
+    core = create_leader()
+    leader, state = core.node.leader, core.node.state
+    state.log.reset_to_snapshot(Snapshot(100, state.term, 0, 2))
+    assert all(follower.needs_snapshot for follower in leader.followers.values())
+    assert not leader.is_sending_snapshot
+    leader.followers[1].handle_reply(AppendReply(1, state.term, 1, True, 0, 0, 0, None, 100, 1))
+    assert leader.is_sending_snapshot
+    leader.followers[1].handle_reply(AppendReply(1, state.term, 1, True, 0, 100, 100, None, 0, 0))
+    assert not leader.is_sending_snapshot
