@@ -60,7 +60,10 @@ def read_account_rows(path: Path, encoding: str = "utf-8-sig") -> list[AccountRo
     except (OSError, LookupError) as error:
         raise RollexError(f"cannot read {path}: {error}") from error
     except UnicodeError as error:
-        raise RollexError(f"{path} is not {encoding} text; pass --encoding ({error})") from error
+        raise RollexError(
+            f"{path} is not {encoding} text; pass --encoding, or save a spreadsheet as CSV "
+            f"({error})"
+        ) from error
     is_jsonl = path.suffix.lower() in (".jsonl", ".json") or text.lstrip().startswith("{")
     try:
         return _parse_rows(_read_jsonl(text) if is_jsonl else _read_csv(text))

@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -55,6 +56,8 @@ def _detect_environment(path: str) -> str:
     from rollex.environments.python_problems.row_tests import has_test_fields
     from rollex.environments.row_files import iterate_rows
 
+    if Path(path).is_fifo():
+        raise typer.BadParameter(f"{path} is a pipe and can be read only once; pass --environment")
     rows = (row for _, row in itertools.islice(iterate_rows(path), _DETECTION_ROW_COUNT))
     return (
         "python" if any(isinstance(row, dict) and has_test_fields(row) for row in rows) else "math"
