@@ -396,3 +396,30 @@ async def test_base_is_written_again_if_its_directory_was_deleted_before_the_wri
     await storage.log.wait_for_writes()
     restarted = await open_store(chain, DiskStorage(tmp_path / "cache"))
     assert restarted.get_newest(5).buffer[:] == chain.versions[5].buffer
+
+
+@pytest.mark.parametrize(
+    ("version", "has_room", "expects_prefetch"),
+    [(1, True, True), (1, False, False), (5, True, False)],
+)
+async def test_next_delta_is_downloaded_while_a_stale_version_is_installed(
+    version: int, has_room: bool, expects_prefetch: bool
+) -> None:
+    chain = VersionChain()
+    await chain.publish_versions(8, changed_share=0.01)
+    max_bytes = None if has_room else chain.artifacts[1].file.size * 3 // 2
+    storage = SharedMemoryStorage()
+    store = WeightStore(chain.source, storage, max_bytes=max_bytes, retained_download_count=4)
+    store.updates_in_place = True
+    base = chain.versions[version - 1]
+    store.add_version(replace(base, buffer=copy_to_shared_buffer(base.buffer)))
+
+    async def yield_to_other_tasks(_next_version: int | None) -> None:
+        await asyncio.sleep(0)
+
+    store.stop_readers = yield_to_other_tasks
+    await store.advance_toward(chain.manifest, 7)
+    assert store.get_newest(7).buffer[:] == chain.versions[version].buffer
+    download = store.get_download(chain.artifacts[version + 1].file.index_digest)
+    assert (download is not None and download.present_share == 1) == expects_prefetch
+    await read_version(store, chain, 7)

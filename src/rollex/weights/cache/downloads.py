@@ -38,6 +38,12 @@ class DownloadCache:
         log_bytes = self._storage.log.count_bytes() if self._storage.log else 0
         return self._max_bytes - log_bytes - sum(self._sizes.values())
 
+    def has_room(self, byte_count: int) -> bool:
+        """Return whether `byte_count` more bytes fit within the cap and on the disk."""
+        log = self._storage.log
+        disk_bytes = log.count_free_disk_bytes() if log else math.inf
+        return byte_count <= min(self.count_free_bytes(), disk_bytes)
+
     def is_unmeasured(self, index_digest: bytes) -> bool:
         """Return whether an earlier process left the download, and it has not been opened."""
         return index_digest in self._sizes and index_digest not in self._downloads

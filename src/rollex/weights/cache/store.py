@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import logging
 import sys
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
 from msgspec.structs import replace
 
-from rollex.protocol.errors import CorruptDataError, RefusedError
+from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
 from rollex.protocol.manifests import Artifact, Manifest, Weights, list_snapshots
 from rollex.weights.cache.applied_deltas import attach_delta
 from rollex.weights.cache.download import Download
@@ -25,6 +25,8 @@ from rollex.weights.format.delta import Delta
 from rollex.weights.parallel import run_by_size
 
 logger = logging.getLogger(__name__)
+
+_MAX_PREFETCHED_FILE_COUNT = 16
 
 
 class WeightStore:
@@ -155,7 +157,9 @@ class WeightStore:
             return
         start = route[0].base_version if route else version
         if saved is None or start is None or start in self._versions:
-            await self._install_artifact(manifest, route[0])
+            download = await self._downloads.download_file(route[0].file.index_digest)
+            async with self._prefetch_route(manifest, route):
+                await self._install_artifact(manifest, route[0], download)
         else:
             reused = await self._release_stale_copy(manifest)
             await self._restore_version(saved, usable[start][0], start, reused)
@@ -191,8 +195,41 @@ class WeightStore:
             steps = [(artifact, downloads[artifact]) for artifact in route]
             saved.replace_base(base, weights, steps, self._downloads.count_free_bytes())
 
-    async def _install_artifact(self, manifest: Manifest, artifact: Artifact) -> None:
-        download = await self._downloads.download_file(artifact.file.index_digest)
+    @asynccontextmanager
+    async def _prefetch_route(
+        self, manifest: Manifest, route: list[Artifact]
+    ) -> AsyncIterator[None]:
+        """Download the next files of `route` while the block installs its first.
+
+        The block then waits for the current file, so a usable version gets no prefetching.
+        """
+        count = min(_MAX_PREFETCHED_FILE_COUNT, self._retained_download_count // 2)
+        pending = deque(route[1 : 1 + count])
+        if not pending or route[0].version >= manifest.min_context_version:
+            yield
+            return
+
+        async def download_files() -> None:
+            # An error recurs when the file is needed.
+            with contextlib.suppress(RollexError, OSError):
+                # The storage's log needs room for the installed file, and nothing may be evicted.
+                while pending and self._downloads.has_room(
+                    route[0].file.size + pending[0].file.size
+                ):
+                    await self._downloads.download_file(pending.popleft().file.index_digest)
+
+        task = asyncio.create_task(download_files())
+        try:
+            yield
+            pending.clear()
+            await task
+        finally:
+            if task.cancel():
+                await asyncio.wait([task])
+
+    async def _install_artifact(
+        self, manifest: Manifest, artifact: Artifact, download: Download
+    ) -> None:
         try:
             await self._install_download(manifest, artifact, download)
         except CorruptDataError as error:
