@@ -79,6 +79,24 @@ Two earlier runs on 7 cores each were void, at 0.826 and 0.823.
 
 On a busy machine with 10 cores, one run each: `exhaustion` passed at 0.937. `collusion` met every criterion at 0.924, with 1.5% suspended, but was void for a scheduling delay of 53 ms.
 
+## Prefetched leases suspended the batch
+
+On 16 cores, `exhaustion` gave 0.952 against 0.965 for 0.6.0, and 0.019 was `idle_suspended`. The first guess was that workers asked for seeds too late. That was wrong: `benchmarks.reservations` lost as much
+with a gateway that answers in 70 ms, and a trace attributed under 0.01% of the slot time to missing seeds.
+
+The running sequences had reached the new version, and waited for one lease of the old. It had been prefetched with 0.8 s of tokens, and stayed queued until a slot was free or the switch was due.
+The time of a switch now covers the queued leases' tokens too, and each of them starts when its tokens would end at that time, beyond the slots if necessary. The protocol is unchanged.
+
+Suspended slot time in `python -m benchmarks.reservations WORKLOAD --machines 3`. Machines with one slot have none.
+
+| Workload, `--step-s`, `--download-s` | Two slots, before; after | 16 slots, before; after | Their switch delay, s |
+|---|---|---|---|
+| `exhaustion`, 10, 2 | 0.99%; 0.29% | 2.67%; 0.47% | 1.25; 1.09 |
+| `collusion`, 15, 3 | 0.67%; 0.22% | 2.24%; 0.43% | 1.63; 1.45 |
+| `home`, 30, 16 | 0.14%; 0.15% | 0.58%; 0.40% | 4.06; 3.76 |
+
+About half of the rest is sequences that reach the switch before others. The other half is leases that have run beyond the slots, and need a round trip for their next seeds.
+
 ## A move that waited for unfinished leases
 
 Seed 11 of the cell simulator failed its liveness check at 5d00138d. Every account of cell 0 was moving, so nobody supplied samples. The moves waited for 11 unfinished leases to go stale,
