@@ -78,8 +78,7 @@ def test_late_weights_are_explained(cause: str) -> None:
         run.add_record(records.Observe, 10.5, 10.5, index, 1, b"")
     changes = {"slow_link": {"download_mbit_s": 15.0}, "router": {"router": Router.OUTBOUND_ONLY}}
     run.machines[-1].hardware = replace(run.machines[-1].hardware, **changes.get(cause, {}))
-    if cause == "fault":
-        run.add_record(records.Fault, 12, 14, "kill", "gateway:0", [])
+    run.add_record(records.Fault, 12, 17 if cause == "fault" else 13, "kill", "gateway:0", [])
 
     phases = run.build_report().phases
 

@@ -23,12 +23,12 @@ from rollex.bench.metrics.observations import Observations, summarize_distributi
 from rollex.bench.metrics.time_shares import MBIT_PER_BYTE
 from rollex.bench.metrics.timing import list_joins, list_version_waits
 from rollex.bench.metrics.truth import MachineTruth, Progress, SampleTruth
-from rollex.bench.workload.machines import Interval, Machine, Router
+from rollex.bench.workload.machines import Interval, Machine, Router, merge_intervals
 
 T = TypeVar("T")
 
-# A link is the cause if its own transfer time is at least this share of the duration.
-_MIN_LINK_SHARE = 0.5
+# Faults, or the transfer time of a link, are the cause if they cover this share of the duration.
+_MIN_CAUSE_SHARE = 0.5
 
 
 class Cause(StrEnum):
@@ -63,7 +63,7 @@ def summarize_phases(run: Observations) -> dict[str, PhaseSummary]:
 class _Phases:
     def __init__(self, run: Observations) -> None:
         self._run = run
-        self._faults = list(map(run.get_interval, run.history.get_records(Fault)))
+        self._faults = merge_intervals(list(map(run.get_interval, run.history.get_records(Fault))))
         self._samples = [s for s in run.honest_samples if s.progress is Progress.FINISHED]
 
     def summarize_versions(self) -> dict[str, PhaseSummary]:
@@ -151,14 +151,16 @@ class _Phases:
         spans = list(spans)
         seconds = summarize_distribution([end_s - start_s for _, (start_s, end_s) in spans])
         causes = Counter(
-            Cause.FAULT
-            if any(fault.compute_overlap(*span) for fault in self._faults)
-            else explain(subject, span)
+            Cause.FAULT if self._is_during_faults(span) else explain(subject, span)
             for subject, span in spans
             if span.end_s - span.start_s >= (seconds["p90"] or 0.0)
         )
         shares = {str(cause): count / causes.total() for cause, count in causes.most_common()}
         return PhaseSummary(len(spans), seconds, shares)
+
+    def _is_during_faults(self, span: Interval) -> bool:
+        fault_s = sum(fault.compute_overlap(*span) for fault in self._faults)
+        return fault_s > _MIN_CAUSE_SHARE * (span.end_s - span.start_s)
 
     def _explain_delivery(self, machine: Machine, span: Interval) -> Cause:
         return _explain_download(machine, self._delta_bytes, span)
@@ -240,5 +242,5 @@ def _explain_download(machine: Machine, byte_count: float, span: Interval) -> Ca
 
 
 def _explain_link(link_s: float, span: Interval) -> Cause:
-    is_slow = link_s >= _MIN_LINK_SHARE * (span.end_s - span.start_s)
+    is_slow = link_s >= _MIN_CAUSE_SHARE * (span.end_s - span.start_s)
     return Cause.SLOW_LINK if is_slow else Cause.WAITING
