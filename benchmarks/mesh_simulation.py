@@ -24,6 +24,7 @@ from rollex.bench.memory_blobs import MemoryBlobs
 from rollex.bench.roles.model import build_earlier_weights
 from rollex.bench.workload.fleet import draw_fleet
 from rollex.bench.workload.loading import load_workload
+from rollex.gateway.announcements import pace_workers
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.swarm import PieceData
@@ -57,7 +58,7 @@ class Link:
 
     def __init__(self, notice, handler, node):
         self.link_id, self.receiver_value = notice.link_id, notice.receiver_value or 0.0
-        self.handler, self.node = handler, node
+        self.is_standby, self.handler, self.node = notice.is_standby, handler, node
         self.is_closed, self.peer, self._delivered_at = False, None, 0.0
         self.timer = asyncio.get_running_loop().call_later(OPEN_TIMEOUT_S, self.close)
 
@@ -247,11 +248,15 @@ class World:
         )
         for gateway in self.gateways:
             await gateway.tracker.update_manifest(self.manifest)
-        for node in (node for node in self.nodes if node.is_online):
-            node.gateway.tracker.prepare_worker(node.member)
-            delay_s = node.access.rtt_s + random.random()
+            self.tasks.append(asyncio.create_task(self.announce_manifest(gateway)))
+
+    async def announce_manifest(self, gateway):
+        nodes = [node for node in self.nodes if node.is_online and node.gateway is gateway]
+        nodes.sort(key=lambda node: -node.member.value)
+        async for node in pace_workers(nodes, self.manifest.step_duration_s):
+            gateway.tracker.prepare_worker(node.member)
             asyncio.get_running_loop().call_later(
-                delay_s, node.follower.follow_manifest, self.manifest
+                node.access.rtt_s, node.follower.follow_manifest, self.manifest
             )
 
     async def run(self):
@@ -307,6 +312,7 @@ async def simulate_workload(workload):
 
 def main():
     workload, clock = load_workload(Path(sys.argv[1]), sys.argv[2:]), VirtualClock()
+    random.seed(workload.seed)
     with (
         patch.object(time, "monotonic", lambda: clock.now_s),
         patch.object(parallel, "MAX_INLINE_BYTES", 10**12),

@@ -105,6 +105,7 @@ class OpenLink(_Notice, frozen=True, tag="open_link"):
     address: PeerAddress | None
     is_punched: bool
     receiver_value: _Value | None
+    is_standby: bool = False
 
 
 class CloseLink(_Notice, frozen=True, tag="close_link"):
@@ -112,9 +113,13 @@ class CloseLink(_Notice, frozen=True, tag="close_link"):
 
 
 class ReceiverValues(_Notice, frozen=True, tag="receiver_values"):
-    """By link ID: what each receiver contributes to the run, which decides the order of service."""
+    """By link ID: what each receiver contributes to the run, which decides the order of service.
+
+    The receivers of `standby_link_ids` are served only by an idle uplink.
+    """
 
     values: Annotated[dict[Natural, _Value], Meta(max_length=MAX_RECEIVER_COUNT)]
+    standby_link_ids: Annotated[tuple[Natural, ...], Meta(max_length=MAX_RECEIVER_COUNT)] = ()
 
 
 class PushedIndex(_Notice, frozen=True, tag="pushed_index"):

@@ -187,6 +187,7 @@ class WeightFollower:
             digest = base.file.index_digest
             index = await self._source.get_gateway_source().fetch_index(digest)
             self._served_base = base, saved.open_base(digest, index)
+            self._source.make_offers()
         except (RollexError, OSError) as error:
             logger.info("not serving the base of version %d: %s", base.version, error)
 

@@ -4,12 +4,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.support.known_issues import mark_known_issue
-
 REPOSITORY_DIRECTORY = Path(__file__).parents[3]
 
 
-@mark_known_issue("the whole mesh falls behind with little egress", is_deterministic=False)
 def test_fleet_keeps_fresh_capacity_with_under_two_deltas_per_step_of_egress():
     overrides = [
         "fleet.worker_count=80",

@@ -194,7 +194,7 @@ async def test_worker_whose_punches_failed_tries_again(gateway):
     member.has_open_port, member.punch_failure_count = False, 50
     assert member.reach is Reach.OUTBOUND_ONLY
     for _ in range(400):
-        gateway.tracker._mesh.start_version()
+        gateway.tracker._mesh.start_version(1.0)
     assert member.reach is Reach.PUNCHABLE
 
 
@@ -222,14 +222,70 @@ async def test_worker_that_rejects_every_source_learns_few_addresses(gateway):
     assert len(seen) == 36
 
 
-async def test_seed_grants_cover_the_delta_with_fewer_uploaders_than_pieces(gateway):
+async def test_workers_beyond_the_supply_are_on_standby_until_it_grows(gateway):
+    sources = [gateway.add_member(token_count=10, upload_bytes_per_s=1e4) for _ in range(120)]
+    server, laptop = (gateway.add_member(1, count, upload_bytes_per_s=0) for count in (1000, 1))
+    await wait_until(lambda: server.sources and laptop.sources)
+
+    def list_standby_flags(receiver):
+        flags = []
+        for link_id, edge in receiver.sources.items():
+            edge.source.send = (notices := []).append
+            gateway.tracker.prepare_worker(edge.source)
+            flags.append(link_id in notices[-1].standby_link_ids)
+        return set(flags)
+
+    await gateway.publish_versions()
+    assert (list_standby_flags(server), list_standby_flags(laptop)) == ({False}, {True})
+    for source in sources:
+        source.upload_bytes_per_s = 1e9
+    await gateway.publish_versions()
+    assert list_standby_flags(laptop) == {False}
+
+
+async def test_peers_concentrate_on_one_join_until_its_turn_ends(gateway):
+    sources = [gateway.add_member(1, 1000, upload_bytes_per_s=1e6) for _ in range(90)]
+    joins = [gateway.add_member(count, upload_bytes_per_s=0) for count in (1, 16, 16)]
+    laptop, first_server, second_server = joins
+    await wait_until(lambda: all(member.sources for member in sources + joins))
+    for member in joins:
+        gateway.request_version(member, 0)
+
+    async def list_expedited_joins(version_count):
+        for _ in range(version_count):
+            for source in sources:
+                source.token_count, source.held_version = 1000, gateway.chain.manifest.version
+            await gateway.publish_versions()
+        return [member for member in joins if member.link_value > member.value]
+
+    assert await list_expedited_joins(1) == [first_server]
+    await wait_until(lambda: len(first_server.sources) == swarm.MAX_SOURCE_COUNT)
+    assert len(laptop.sources) < len(second_server.sources) < swarm.MAX_SOURCE_COUNT
+    assert await list_expedited_joins(15) == [first_server]
+    assert await list_expedited_joins(1) == [second_server]
+
+
+async def test_worker_that_becomes_stale_while_it_waits_is_rated(gateway):
+    laptop = gateway.add_member()
+    arrival = gateway.add_member(slot_count=8)
+    arrival.is_on_probation = False
+    gateway.request_version(arrival, -1)
+    for _ in range(12):
+        laptop.token_count = 1000
+        gateway.request_version(laptop, -1)
+        await gateway.publish_versions()
+    assert arrival.value > laptop.value
+
+
+def list_seed_grants(gateway, rates):
+    """Return the pieces, of 64, that each uploader is granted."""
     delta = gateway.chain.artifacts[-1]
     delta = replace(delta, file=replace(delta.file, size=64 * 1024), min_piece_count=64)
     catalog, grants = Catalog(), []
     catalog.set_manifest(replace(gateway.chain.manifest, artifacts=[delta]))
     assert count_pieces(delta) == 64
     queue = GrantQueue([Root("", 1)], catalog)
-    uploaders = [Member(index, LOOPBACK, grants.append, 1) for index in range(20)]
+    uploaders = [Member(0, LOOPBACK, grants.append, 1, upload_bytes_per_s=rate) for rate in rates]
     for uploader in uploaders:
         uploader.receivers[1] = Edge(1, uploader, uploader)
     queue.start_version(30, uploaders)
@@ -237,9 +293,14 @@ async def test_seed_grants_cover_the_delta_with_fewer_uploaders_than_pieces(gate
         queue.add_forwarder(uploader, delta.file.index_digest)
         queue.end_grant(uploader, swarm.GrantEnded(0))
     queue.close()
-    seeded_pieces = {
-        offset // 1024 % 64
-        for grant in grants
-        for offset in range(grant.offset, grant.offset + grant.byte_count, 1024)
-    }
-    assert seeded_pieces == set(range(64))
+    return [range(each.offset // 1024, (each.offset + each.byte_count) // 1024) for each in grants]
+
+
+@pytest.mark.parametrize("rates", [[1e6] * 20, [1e12] + [1e6] * 19])
+async def test_seed_grants_cover_the_delta_with_fewer_uploaders_than_pieces(gateway, rates):
+    assert set().union(*list_seed_grants(gateway, rates)) == set(range(64))
+
+
+async def test_seed_grants_follow_the_rates(gateway):
+    fast, slow, *_ = list_seed_grants(gateway, [4e6] + [1e6] * 16)
+    assert (len(fast), len(slow)) == (15, 4)

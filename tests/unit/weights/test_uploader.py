@@ -21,7 +21,7 @@ from rollex.weights.cache.download import Download
 from rollex.weights.swarm import uploader
 from rollex.weights.swarm.downloader import Downloader
 from rollex.weights.swarm.network import PeerNetwork
-from rollex.weights.swarm.pieces import PieceFile, decode_mask
+from rollex.weights.swarm.pieces import PieceFile, decode_mask, encode_mask
 from rollex.weights.swarm.source import SwarmSource
 from rollex.weights.swarm.transfer import Transfer
 from rollex.weights.swarm.transport import HttpTransport
@@ -32,7 +32,7 @@ class RecordingLink:
     link_id = 1
     receiver_value = 1.0
     unsent_bytes = 0
-    is_closed = False
+    is_closed = is_standby = False
 
     def __init__(self):
         self.messages = []
@@ -158,3 +158,27 @@ async def test_offers_overlap_when_most_are_declined(
         sharer.uploader.handle_message(sharer.request_first_piece(), reply)
     links = [sharer.request_first_piece() for _ in range(10)]
     assert sum(len(link.messages) for link in links) == expected_count
+
+
+async def test_standby_receiver_gets_an_offer_only_from_an_idle_uplink(sharer, monkeypatch):
+    monkeypatch.setattr(uploader, "time", SimpleNamespace(monotonic=lambda: 1000.0))
+    first, second = sharer.request_first_piece(), sharer.request_first_piece()
+    sharer.uploader.handle_open(standby := RecordingLink())
+    standby.is_standby = True
+    sharer.uploader.handle_message(standby, PiecesMissing(sharer.digest, b"\x01"))
+    assert len(sharer.uploader.list_requests()) == 2
+    for link in first, second:
+        assert (len(link.messages), standby.messages) == (1, [])
+        sharer.uploader.handle_message(link, PiecesMissing(sharer.digest, b"", is_reply=True))
+    assert len(standby.messages) == 1
+
+
+async def test_waiting_receiver_gets_an_offer_when_its_piece_arrives(sharer):
+    download = sharer.downloads[sharer.digest]
+    last_mask = (PieceFile(sharer.chain.artifacts[0], download).full_mask + 1) >> 1
+    sharer.uploader.handle_open(link := RecordingLink())
+    sharer.uploader.handle_message(link, PiecesMissing(sharer.digest, encode_mask(last_mask)))
+    assert link.messages == []
+    await download.write_chunks(0, sharer.chain.versions[0].buffer)
+    sharer.source.make_offers()
+    assert len(link.messages) == 1

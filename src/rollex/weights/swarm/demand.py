@@ -1,5 +1,7 @@
-"""Decides how many sources each worker gets. See journal/scarce-bandwidth.md."""
+"""Decides whom the peers serve, and with how many sources. See journal/scarce-bandwidth.md."""
 
+import heapq
+import math
 from collections.abc import Collection
 
 from rollex.protocol.swarm import MAX_SOURCE_COUNT
@@ -15,6 +17,12 @@ _USABLE_SHARE = 0.85
 _RECEIVERS_PER_SOURCE = 12
 # The sources of a worker that is not: one that uploads still forwards pieces.
 _STANDBY_SOURCE_COUNT, _FORWARDER_SOURCE_COUNT = 1, 8
+# One join is expedited for each this many sources.
+_SOURCES_PER_JOIN = 200
+# A machine that has joined stays much longer than the horizon of ranks.
+_JOIN_VALUE_FACTOR = 2.0
+# A join that is slow, or that stalls, yields to others after this many versions.
+_JOIN_TURN_VERSION_COUNT = 16
 # By a receiver's reach, that of the sources which it can use, those with the fewest uses first.
 _USABLE_REACHES = {
     Reach.OPEN_PORT: (Reach.OUTBOUND_ONLY, Reach.PUNCHABLE, Reach.OPEN_PORT),
@@ -29,17 +37,38 @@ def count_usual_sources(member: Member, member_count: int) -> int:
     return min(max(count, _SMALL_MESH_LINK_COUNT // max(1, member_count)), _MAX_USUAL_SOURCE_COUNT)
 
 
-def plan_source_counts(
-    members: Collection[Member], catalog: Catalog, operator_bytes_per_s: float
-) -> dict[Member, int]:
-    """Return the counts that differ from the usual ones, which is none unless bytes are scarce.
+def choose_expedited_joins(
+    members: Collection[Member], catalog: Catalog, slot_value: float
+) -> dict[Member, float]:
+    """Return the few joins on which the peers concentrate, and the value of each.
 
-    Bytes that only slow a worker's fall are wasted, so links go to those that the supply can keep
-    fresh, in order of rank. A worker that does keep up never loses its links.
+    A join yields nothing until it is complete, so sharing the spare bytes equally wastes them.
     """
-    if (newest := catalog.newest_delta) is None:
-        return {}
+    ranks, values = {}, {}
+    for member in members:
+        artifact = catalog.artifacts.get(member.index_digest or b"")
+        # One that cannot punch would take the few open ports from all others that depend on them.
+        if artifact is None or artifact.is_step_delta or member.reach is Reach.OUTBOUND_ONLY:
+            continue
+        value = slot_value * member.reported_slot_count
+        values[member] = member.token_value if member.rated_step_count else value
+        turn_count = 1 + member.expedited_count // _JOIN_TURN_VERSION_COUNT
+        cost = catalog.get_cost(artifact.file.index_digest)
+        ranks[member] = -values[member] / cost / turn_count, member.started_at
     source_count = sum(member.upload_bytes_per_s > 0 for member in members)
+    join_count = math.ceil(source_count / _SOURCES_PER_JOIN)
+    return {
+        member: max(member.value, _JOIN_VALUE_FACTOR * values[member])
+        for member in heapq.nsmallest(join_count, ranks, key=ranks.__getitem__)
+    }
+
+
+def find_standby_members(
+    members: Collection[Member], catalog: Catalog, operator_bytes_per_s: float
+) -> set[Member]:
+    """Return the members that the supply cannot keep fresh if it serves all in order of rank."""
+    if (newest := catalog.newest_delta) is None:
+        return set()
     # By the reach of the sources. The operator has an open port.
     supplies = dict.fromkeys(Reach, 0.0)
     horizon_s = _USABLE_SHARE * catalog.step_s * HORIZON_VERSION_COUNT
@@ -52,22 +81,38 @@ def plan_source_counts(
         or catalog.get_cost(newest.file.index_digest)
         for member in members
     }
-    served: dict[Member, None] = {}
-    for member in sorted(members, key=lambda member: costs[member] / max(member.value, 1e-9)):
+    standby_members = set()
+    for member in sorted(members, key=lambda member: costs[member] / max(member.link_value, 1e-9)):
         for reach in _USABLE_REACHES[member.reach]:
             if supplies[reach] > 0:
                 supplies[reach] -= costs[member]
-                served[member] = None
                 break
-    if all(member in served or member.reach is Reach.OUTBOUND_ONLY for member in members):
+        else:
+            standby_members.add(member)
+    if all(member.reach is Reach.OUTBOUND_ONLY for member in standby_members):
+        return set()
+    return standby_members
+
+
+def plan_source_counts(
+    members: Collection[Member], standby_members: Collection[Member], catalog: Catalog
+) -> dict[Member, int]:
+    """Return the counts that differ from the usual ones, which is none unless bytes are scarce.
+
+    Bytes that only slow a worker's fall are wasted, so links go to those that the supply can keep
+    fresh. A worker that does keep up never loses its links.
+    """
+    if not standby_members or (newest := catalog.newest_delta) is None:
         return {}
-    served_count = _RECEIVERS_PER_SOURCE * source_count // max(1, len(served))
+    source_count = sum(member.upload_bytes_per_s > 0 for member in members)
+    served_count = max(1, len(members) - len(standby_members))
+    min_count = _RECEIVERS_PER_SOURCE * source_count // served_count
     counts = {}
     for member in members:
         is_late = member.held_version < newest.version - 1
         count = count_usual_sources(member, len(members))
-        if member in served:
-            counts[member] = min(max(count, served_count) * (1 + is_late), MAX_SOURCE_COUNT)
+        if member not in standby_members:
+            counts[member] = min(max(count, min_count) * (1 + is_late), MAX_SOURCE_COUNT)
         elif member.has_open_port:
             # It can use the sources that cannot punch, which are idle otherwise.
             counts[member] = _MAX_USUAL_SOURCE_COUNT

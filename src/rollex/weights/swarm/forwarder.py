@@ -80,19 +80,16 @@ class Forwarder:
             artifact = self._catalog.artifacts.get(digest)
             if digest in self._encoded_indexes and artifact and artifact.version > own_version:
                 masks.setdefault(digest, []).append(mask)
+        has_room = self._count_queued_bytes(masks) < self._queue_s * bytes_per_s
         best: tuple[int, Transfer | None, int] = _MIN_RECEIVER_COUNT - 1, None, 0
-        queued_bytes = 0.0
         for digest, missing_masks in masks.items():
-            if len(missing_masks) < _MIN_RECEIVER_COUNT and digest not in self._transfers:
-                continue
-            transfer = self._open_transfer(digest)
-            taken_mask = transfer.taken_mask
-            send_count = sum((mask & taken_mask).bit_count() for mask in missing_masks)
-            queued_bytes += send_count * transfer.file.piece_bytes
-            count, mask = _find_most_missed(missing_masks, transfer.file.full_mask & ~taken_mask)
-            if count > best[0]:
-                best = count, transfer, mask
-        _, chosen, mask = best if queued_bytes < self._queue_s * bytes_per_s else (0, None, 0)
+            if has_room and len(missing_masks) > best[0]:
+                transfer = self._open_transfer(digest)
+                candidate_mask = transfer.file.full_mask & ~transfer.taken_mask
+                count, mask = _find_most_missed(missing_masks, candidate_mask)
+                if count > best[0]:
+                    best = count, transfer, mask
+        _, chosen, mask = best
         previous, open_mask = self.transfer, self.transfer.open_mask if self.transfer else 0
         # A request that is still useful is not repeated on every link.
         if chosen is previous and (chosen is None or (open_mask and not open_mask & ~mask)):
@@ -101,6 +98,14 @@ class Forwarder:
             chosen.accept_one_piece(mask)
         self.transfer = chosen
         self._on_request()
+
+    def _count_queued_bytes(self, masks: dict[bytes, list[int]]) -> float:
+        byte_count = 0.0
+        for digest, transfer in self._transfers.items():
+            taken_mask = transfer.taken_mask
+            send_count = sum((mask & taken_mask).bit_count() for mask in masks.get(digest, ()))
+            byte_count += send_count * transfer.file.piece_bytes
+        return byte_count
 
     def _open_transfer(self, digest: bytes) -> Transfer:
         if digest not in self._transfers:
@@ -115,9 +120,9 @@ def _find_most_missed(masks: list[int], candidate_mask: int) -> tuple[int, int]:
     # Element i has the candidates that at least i of the masks have.
     levels = [candidate_mask]
     for mask in masks:
-        levels = [
-            candidate_mask,
-            *(a & mask | b for a, b in zip(levels, [*levels[1:], 0], strict=True)),
-        ]
-    count = max(0, sum(map(bool, levels)) - 1)
+        if levels[-1] & mask:
+            levels.append(0)
+        for index in range(len(levels) - 1, 0, -1):
+            levels[index] |= levels[index - 1] & mask
+    count = len(levels) - 1
     return count, levels[min(count, max(_MIN_RECEIVER_COUNT, count - 1))]

@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import itertools
 import math
+import statistics
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from rollex.protocol.manifests import Artifact
 from rollex.protocol.swarm import DownloadGrant, GrantEnded, Priority
 from rollex.weights.swarm import pieces
 from rollex.weights.swarm.joins import JoinQueue
-from rollex.weights.swarm.member import Member
+from rollex.weights.swarm.member import MAX_RATE_RATIO, Member, Reach
 from rollex.weights.swarm.pieces import Catalog, count_pieces
 from rollex.weights.swarm.tokens import create_token
 
@@ -23,9 +24,11 @@ _MAX_GRANT_S = 0.5
 _SEED_COPY_COUNT = 6
 # They take at most this share of the egress, on which workers that cannot punch depend.
 _MAX_SEED_SHARE = 0.5
+# Whatever the share, every piece has to leave the operator once.
+_MIN_SEED_COPY_COUNT = 1.1
 _MIN_SEED_RECEIVER_COUNT = 8
-# Each uploader gets one seed grant, sized so that all of them cover the delta this many times. A
-# piece that no uploader has would have to come from the operator for every worker.
+# Each uploader gets one seed grant in proportion to its rate, and all of them cover the delta up to
+# this many times. A piece that no uploader has would come from the operator for every worker.
 _SEED_COVERAGE = 3
 # Uploaders that are still busy with an older file get up to this many of them. Otherwise nobody
 # could get ahead of those, and the whole fleet would fall behind together.
@@ -63,7 +66,7 @@ class GrantQueue:
         self._catalog = catalog
         self._step_s = math.inf
         self._seed_count = self._forwarded_count = 0
-        self._seed_piece_count = 1
+        self._seed_piece_counts: dict[Member, int] = {}
         self._forwarders: dict[Member, None] = {}
         # Grants cover a file in rotation, so that all pieces are equally common among peers.
         self._offsets: dict[bytes, int] = {}
@@ -82,12 +85,12 @@ class GrantQueue:
         if delta is not None:
             step_bytes = step_s * sum(root.bytes_per_s for root in self._roots)
             copy_count = _MAX_SEED_SHARE * step_bytes / max(1, delta.file.size)
-            copy_count = min(max(copy_count, _FORWARDED_COPY_COUNT), _SEED_COPY_COUNT)
+            copy_count = min(max(copy_count, _MIN_SEED_COPY_COUNT), _SEED_COPY_COUNT)
             self._seed_count = round(copy_count * count_pieces(delta))
             self._forwarded_count = _FORWARDED_COPY_COUNT * count_pieces(delta)
-            uploader_count = max(1, sum(map(_can_spread, members)))
-            covered_count = _SEED_COVERAGE * count_pieces(delta)
-            self._seed_piece_count = math.ceil(covered_count / uploader_count)
+            self._seed_piece_counts = _divide_seeds(
+                members, min(_SEED_COVERAGE, copy_count), count_pieces(delta)
+            )
         self._forwarders.clear()
 
     def add_forwarder(self, member: Member, index_digest: bytes) -> None:
@@ -143,7 +146,8 @@ class GrantQueue:
         if self._is_seed(member, artifact):
             return rank * _SEED_RANK_FACTOR
         is_late = time.monotonic() - member.started_at > _LATE_SHARE_OF_STEP * self._step_s
-        return rank * _DEPENDENT_RANK_FACTOR if member.is_dependent or is_late else rank
+        is_dependent = (member.is_dependent or is_late) and not member.is_standby
+        return rank * _DEPENDENT_RANK_FACTOR if is_dependent else rank
 
     def _is_seed(self, member: Member, artifact: Artifact) -> bool:
         is_seeding = self._seed_count > 0 and artifact is self._catalog.newest_delta
@@ -180,7 +184,7 @@ class GrantQueue:
             del self._forwarders[member]
             if member not in self._grants and self._is_seed(member, delta):
                 self._send_grant(member, delta, root)
-                self._forwarded_count -= self._seed_piece_count
+                self._forwarded_count -= self._seed_piece_counts.get(member, 1)
             if self._forwarded_count <= 0:
                 self._forwarders.clear()
 
@@ -212,10 +216,12 @@ class GrantQueue:
         self, member: Member, artifact: Artifact, root: Root, *, is_reserved: bool = False
     ) -> None:
         digest, size = artifact.file.index_digest, max(1, artifact.file.size)
-        piece_bytes = size / count_pieces(artifact)
+        offset, piece_bytes = self._offsets.get(digest, 0), size / count_pieces(artifact)
         if self._is_seed(member, artifact):
-            max_count = max(1, round(_MAX_SHARE_WITH_PEERS * count_pieces(artifact)))
-            priority, piece_count = Priority.FORWARDED, min(self._seed_piece_count, max_count)
+            # A forwarder fetches one run of pieces, so its grant must not wrap around.
+            max_count = round((size - offset) / piece_bytes) or count_pieces(artifact)
+            piece_count = min(self._seed_piece_counts.get(member, 1), max_count)
+            priority = Priority.FORWARDED
             self._seed_count -= piece_count
         else:
             # At a lower priority, a busy root would send a join less than its reserved rate.
@@ -223,7 +229,7 @@ class GrantQueue:
             share = _MAX_SHARE_WITH_PEERS if member.sources else 1.0
             grant_s = min(max(share * size / root.bytes_per_s, _MIN_GRANT_S), _MAX_GRANT_S)
             piece_count = max(1, round(min(grant_s * root.bytes_per_s, size) / piece_bytes))
-        offset, byte_count = self._offsets.get(digest, 0), round(piece_count * piece_bytes)
+        byte_count = round(piece_count * piece_bytes)
         self._offsets[digest] = (offset + byte_count) % size
         token = create_token(self.token_key, member.worker_id, digest) if root.url else ""
         grant = DownloadGrant(digest, offset, byte_count, priority, root.url, token)
@@ -242,4 +248,21 @@ class GrantQueue:
 
 
 def _can_spread(member: Member) -> bool:
-    return len(member.receivers) >= max(1, min(len(member.sources), _MIN_SEED_RECEIVER_COUNT))
+    """An uploader that cannot punch reaches too few workers, so its pieces would be missed."""
+    min_count = max(1, min(len(member.sources), _MIN_SEED_RECEIVER_COUNT))
+    return len(member.receivers) >= min_count and member.reach is not Reach.OUTBOUND_ONLY
+
+
+def _divide_seeds(
+    members: Iterable[Member], copy_count: float, piece_count: int
+) -> dict[Member, int]:
+    """Return the pieces of each uploader's seed grant."""
+    rates = {member: max(1.0, member.upload_bytes_per_s) for member in filter(_can_spread, members)}
+    max_rate = MAX_RATE_RATIO * statistics.median_low(rates.values() or [0.0])
+    for member, rate in rates.items():
+        rates[member] = member.reliability * min(rate, max_rate)
+    total_rate = sum(rates.values())
+    return {
+        member: math.ceil(piece_count * min(copy_count * rate / total_rate, _MAX_SHARE_WITH_PEERS))
+        for member, rate in rates.items()
+    }

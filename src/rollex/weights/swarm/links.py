@@ -30,6 +30,7 @@ class Link:
     def __init__(self, notice: OpenLink, handler: LinkHandler, network: PeerNetwork) -> None:
         self.link_id = notice.link_id
         self.receiver_value = notice.receiver_value or 0.0
+        self.is_standby = notice.is_standby
         self.is_closed = False
         self._is_source = notice.receiver_value is not None
         self._key = notice.key

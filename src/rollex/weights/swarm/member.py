@@ -15,6 +15,8 @@ _REPORTED_UPLOAD_VALUE = 0.1
 _FORWARDING_COST_SHARE = 1 / 3
 # A router is taken to prevent hole punching after this many failures, and more for each success.
 _PUNCH_FAILURES_PER_SUCCESS = 3
+# An offered rate counts for at most this many times the median one.
+MAX_RATE_RATIO = 8.0
 
 
 class Reach(Enum):
@@ -62,6 +64,11 @@ class Member:
     reliability: float = 1.0
     # Bounds the links that it can have opened, and so the addresses that it learns.
     link_budget: int = 0
+    # Whether the supply cannot keep it fresh, so that it gets only what would be idle.
+    is_standby: bool = False
+    # While its join is expedited, the value that its sources are told; and for how many versions.
+    join_value: float = 0.0
+    expedited_count: int = 0
     # The last merged delta to whose holders it was linked.
     linked_digest: bytes = b""
     # Both by link ID.
@@ -86,6 +93,10 @@ class Member:
         if self.receivers:
             reported_value += _REPORTED_UPLOAD_VALUE
         return max(self.token_value + _FORWARDING_COST_SHARE * self.upload_value, reported_value)
+
+    @property
+    def link_value(self) -> float:
+        return self.join_value or self.value
 
     @property
     def reach(self) -> Reach:

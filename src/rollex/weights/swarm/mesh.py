@@ -18,8 +18,13 @@ from rollex.protocol.swarm import (
     OpenLink,
     ReceiverValues,
 )
-from rollex.weights.swarm.demand import count_usual_sources, plan_source_counts
-from rollex.weights.swarm.member import Edge, Member, Reach
+from rollex.weights.swarm.demand import (
+    choose_expedited_joins,
+    count_usual_sources,
+    find_standby_members,
+    plan_source_counts,
+)
+from rollex.weights.swarm.member import MAX_RATE_RATIO, Edge, Member, Reach
 from rollex.weights.swarm.pieces import Catalog
 
 # A link is replaced once it has carried nothing of this many deltas in a row.
@@ -32,8 +37,6 @@ _PUNCH_RETRY_PROBABILITY = 1 / 16
 _OUTBOUND_ONLY_WEIGHT = 16.0
 _RELIABILITY_SMOOTHING = 0.05
 _MIN_RELIABILITY = 0.05
-# An offered rate counts for at most this many times the median one.
-_MAX_RATE_RATIO = 8.0
 # A link moves to a source whose load would still be lower by this factor.
 _MIN_LOAD_RATIO = 1.5
 MAX_LINK_BUDGET = 36
@@ -97,10 +100,9 @@ class Mesh:
         for edge in [*member.sources.values(), *member.receivers.values()]:
             self._remove_edge(edge)
 
-    def start_version(self) -> None:
-        self._source_counts = plan_source_counts(
-            self._members, self._catalog, self._operator_bytes_per_s
-        )
+    def start_version(self, slot_value: float) -> None:
+        """`slot_value` is what one reported slot is typically worth."""
+        self._plan_service(slot_value)
         self._holders = {
             digest: {member: None for member in holders if member in self._members}
             for digest, holders in self._holders.items()
@@ -152,6 +154,17 @@ class Mesh:
             if edge.idle_count >= MAX_IDLE_COUNT:
                 self._reject_source(edge)
 
+    def _plan_service(self, slot_value: float) -> None:
+        members, catalog = self._members, self._catalog
+        join_values = choose_expedited_joins(members, catalog, slot_value)
+        for member in members:
+            member.join_value = join_values.get(member, 0.0)
+            member.expedited_count += member in join_values
+        standby_members = find_standby_members(members, catalog, self._operator_bytes_per_s)
+        for member in members:
+            member.is_standby = member in standby_members
+        self._source_counts = plan_source_counts(members, standby_members, catalog)
+
     async def _repair_links(self) -> None:
         for receiver in list(self._source_counts):
             # The slack keeps the links to the holders of a merged delta, and avoids oscillation.
@@ -176,7 +189,10 @@ class Mesh:
             if (count := self._count_missing_sources(receiver)) > 0:
                 drawn = dict.fromkeys(pools[receiver.reach].draw_members(2 * count + 2))
                 sources = [source for source in drawn if _can_link(source, receiver)]
-                sources.sort(key=lambda source: (len(source.receivers) + 1) / capacities[source])
+                if receiver.join_value:
+                    sources.sort(key=lambda source: -capacities[source])
+                else:
+                    sources.sort(key=lambda each: (len(each.receivers) + 1) / capacities[each])
                 for source in sources[:count]:
                     self._add_edge(source, receiver)
                 await self._pause_if_due()
@@ -214,11 +230,13 @@ class Mesh:
         # A source that only forwards needs several receivers for each piece.
         min_rate = max(1.0, median_rate / 2 if self._source_counts else 0)
         return {
-            member: max(min_rate, min(rate, _MAX_RATE_RATIO * median_rate)) * member.reliability
+            member: max(min_rate, min(rate, MAX_RATE_RATIO * median_rate)) * member.reliability
             for member, rate in rates.items()
         }
 
     def _count_sources(self, member: Member) -> int:
+        if member.join_value:
+            return MAX_SOURCE_COUNT
         return self._source_counts.get(member) or count_usual_sources(member, len(self._members))
 
     def _count_missing_sources(self, member: Member) -> int:
@@ -237,7 +255,8 @@ class Mesh:
         receiver.link_budget -= 1
         # The receiver dials an open port. Otherwise the source dials, and to punch, both do.
         address = None if source.has_open_port else receiver.address
-        source.send(OpenLink(link_id, key, address, edge.is_punched, _compute_value(edge)))
+        value, is_standby = _compute_value(edge), receiver.is_standby
+        source.send(OpenLink(link_id, key, address, edge.is_punched, value, is_standby))
         address = source.address if source.has_open_port or edge.is_punched else None
         receiver.send(OpenLink(link_id, key, address, edge.is_punched, None))
 
@@ -256,14 +275,16 @@ class Mesh:
 def send_receiver_values(source: Member) -> None:
     if source.receivers:
         edges = source.receivers.items()
-        source.send(ReceiverValues({link_id: _compute_value(edge) for link_id, edge in edges}))
+        values = {link_id: _compute_value(edge) for link_id, edge in edges}
+        standby_ids = tuple(link_id for link_id, edge in edges if edge.receiver.is_standby)
+        source.send(ReceiverValues(values, standby_ids))
 
 
 def _compute_value(edge: Edge) -> float:
     receiver = edge.receiver
     if edge.source.has_open_port and receiver.is_dependent:
-        return _DEPENDENT_VALUE_FACTOR * receiver.value
-    return receiver.value
+        return _DEPENDENT_VALUE_FACTOR * receiver.link_value
+    return receiver.link_value
 
 
 def _can_link(source: Member, receiver: Member) -> bool:

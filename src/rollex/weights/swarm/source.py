@@ -150,12 +150,17 @@ class SwarmSource:
             case swarm.ReceiverValues():
                 for link in self._links.list_links():
                     link.receiver_value = notice.values.get(link.link_id, 0.0)
+                    link.is_standby = link.link_id in notice.standby_link_ids
             case swarm.PushedIndex():
                 self._pushed_index = notice.encoded_index
                 if self.network.is_sharing:
                     self._forwarder.add_index(notice.encoded_index)
             case swarm.DownloadGrant():
                 self._start_grant(notice)
+
+    def make_offers(self) -> None:
+        """Call this when `get_download` finds a file that was not downloaded."""
+        self._uploader.make_offers()
 
     def get_gateway_source(self) -> HttpSource:
         if (gateway := self._gateway) is None:

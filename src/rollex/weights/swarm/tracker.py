@@ -135,7 +135,7 @@ class Tracker:
         self._values.end_step(self._members, manifest.min_version)
         for member in self._members:
             member.granted_bytes.clear()
-        self._mesh.start_version()
+        self._mesh.start_version(self._values.slot_value)
         self.grants.start_version(manifest.step_duration_s, self._members)
 
     def _set_held_version(self, member: Member, version: int) -> None:

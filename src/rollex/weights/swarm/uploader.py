@@ -71,6 +71,8 @@ class Uploader:
         self._catalog = catalog
         self._get_file = get_file
         self._receivers: dict[Link, _Receiver] = {}
+        # Those without an offer, less those that needed no piece that was present at the last scan.
+        self._candidates: dict[_Receiver, None] = {}
         # The time and the expected bytes of each offer that still reserves the uplink.
         self._offers: dict[_Receiver, tuple[float, float]] = {}
         self._queue: asyncio.Queue[tuple[_Receiver, Download, range]] = asyncio.Queue()
@@ -88,14 +90,16 @@ class Uploader:
             self._queued_bytes -= byte_count
             if (rate := self._network.upload_bytes_per_s) and not receiver.link.is_closed:
                 self._sent_at = time.monotonic() + byte_count / rate
-                self.make_offers()
+                self._offer_to_candidates()
                 write = partial(_write_data, receiver.link)
                 await self._network.send_piece(write, await download.read_chunks(chunks))
             receiver.offered_digest, receiver.is_queued, self._sent_at = None, False, 0.0
             # It would keep a deleted file open.
             del download
+            if receiver.link in self._receivers:
+                self._candidates[receiver] = None
             if self._queue.empty():
-                self.make_offers()
+                self._offer_to_candidates()
 
     def start_version(self) -> None:
         for receiver in self._receivers.values():
@@ -103,14 +107,19 @@ class Uploader:
         self.make_offers()
 
     def list_requests(self) -> list[tuple[bytes, int]]:
-        """Return the index digest and the missing pieces of the file that each receiver needs."""
-        return [each.requests[False] for each in self._receivers.values() if False in each.requests]
+        """Return the index digest and the missing pieces of each receiver not on standby."""
+        return [
+            receiver.requests[False]
+            for link, receiver in self._receivers.items()
+            if False in receiver.requests and not link.is_standby
+        ]
 
     def handle_open(self, link: Link) -> None:
         self._receivers[link] = _Receiver(link)
 
     def handle_close(self, link: Link) -> None:
-        self._receivers.pop(link, None)
+        if receiver := self._receivers.pop(link, None):
+            self._candidates.pop(receiver, None)
 
     def handle_message(self, link: Link, message: PeerMessage) -> None:
         receiver = self._receivers[link]
@@ -126,11 +135,18 @@ class Uploader:
             self._handle_choice(receiver, message)
         else:
             raise CorruptDataError(f"a receiver sent {type(message).__name__}")
+        if receiver.offered_digest is None:
+            self._candidates[receiver] = None
         if not receiver.is_queued:
-            self.make_offers()
+            self._offer_to_candidates()
 
     def make_offers(self) -> None:
         """Call this whenever a file has gained a piece."""
+        receivers = self._receivers.values()
+        self._candidates = {each: None for each in receivers if each.offered_digest is None}
+        self._offer_to_candidates()
+
+    def _offer_to_candidates(self) -> None:
         if not (rate := self._network.upload_bytes_per_s):
             return
         self._on_demand()
@@ -142,7 +158,8 @@ class Uploader:
                 return
         if delay_s < math.inf:
             # Timers can fire a millisecond early.
-            self._timer = asyncio.get_running_loop().call_later(delay_s + 0.002, self.make_offers)
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(delay_s + 0.002, self._offer_to_candidates)
 
     def _handle_choice(self, receiver: _Receiver, choice: PieceChosen) -> None:
         file = self._get_file(digest := self._end_offer(receiver, is_accepted=True))
@@ -177,9 +194,9 @@ class Uploader:
     def _offer_best_receiver(self) -> bool:
         files: dict[bytes, PieceFile | None] = {}
         best, best_rank = None, -1.0
-        for receiver in self._receivers.values():
-            if receiver.offered_digest is not None:
-                continue
+        is_busy = bool(self._offers or self._queued_bytes or self._sent_at)
+        for receiver in list(self._candidates):
+            is_candidate = False
             for is_forwarded, (digest, missing_mask) in receiver.requests.items():
                 if not missing_mask:
                     continue
@@ -187,23 +204,33 @@ class Uploader:
                     files[digest] = self._get_file(digest)
                 if (file := files[digest]) is None or not file.present_mask & missing_mask:
                     continue
-                rank = self._catalog.compute_rank(digest, receiver.link.receiver_value)
-                copy_count = receiver.offer_counts[digest] / file.piece_count
-                if copy_count >= pieces.MAX_COPY_COUNT:
-                    rank *= pieces.EXCESS_RANK_FACTOR
-                elif is_forwarded and copy_count < _MAX_FORWARDED_SHARE:
-                    rank *= _FORWARDED_RANK_FACTOR
-                if rank > best_rank:
+                is_candidate = True
+                # It accepts nearly every offer, so it would take the turns that others decline.
+                if is_busy and receiver.link.is_standby and not is_forwarded:
+                    continue
+                if (rank := self._compute_rank(receiver, is_forwarded, file)) > best_rank:
                     best, best_rank = (receiver, digest, file), rank
+            if not is_candidate:
+                del self._candidates[receiver]
         if best is None:
             return False
         receiver, digest, file = best
+        del self._candidates[receiver]
         receiver.offered_digest, receiver.offered_mask = digest, file.present_mask
         receiver.offer_counts[digest] += 1
         self._offers[receiver] = time.monotonic(), file.piece_bytes * self._accepted_share
         offer = PiecesOffered(digest, encode_mask(file.present_mask))
         receiver.link.send_message(offer)
         return True
+
+    def _compute_rank(self, receiver: _Receiver, is_forwarded: bool, file: PieceFile) -> float:
+        digest, _ = receiver.requests[is_forwarded]
+        rank = self._catalog.compute_rank(digest, receiver.link.receiver_value)
+        copy_count = receiver.offer_counts[digest] / file.piece_count
+        if copy_count >= pieces.MAX_COPY_COUNT:
+            return rank * pieces.EXCESS_RANK_FACTOR
+        is_preferred = is_forwarded and copy_count < _MAX_FORWARDED_SHARE
+        return rank * _FORWARDED_RANK_FACTOR if is_preferred else rank
 
     def _end_offer(self, receiver: _Receiver, *, is_accepted: bool) -> bytes:
         if receiver.offered_digest is None or receiver.is_queued:

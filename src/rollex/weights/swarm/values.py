@@ -21,7 +21,8 @@ _MAX_REMEMBERED_COUNT = 100_000
 
 class ValueMeter:
     def __init__(self) -> None:
-        self._slot_value = 0.0
+        # The median worker's, for each slot that it reports.
+        self.slot_value = 0.0
         # By worker ID, oldest first, the `token_value` of rated workers that have disconnected.
         self._remembered_values: dict[int, float] = {}
 
@@ -37,15 +38,16 @@ class ValueMeter:
                 _update_token_value(member, value)
             else:
                 member.token_value *= 1 - _STALE_DECAY
+                self.rate_reported_capacity(member)
             member.upload_value += _UPLOAD_SMOOTHING * (member.copy_count - member.upload_value)
             member.is_rated |= member.token_count > 0
             member.token_count, member.copy_count = 0, 0.0
-        self._slot_value = statistics.median(slot_values or [0.0])
+        self.slot_value = statistics.median(slot_values or [0.0])
 
     def rate_reported_capacity(self, member: Member) -> None:
         """A worker without usable weights can prove nothing, so its slots count, once."""
-        if not member.is_rated and self._slot_value:
-            value = self._slot_value * member.reported_slot_count
+        if not member.is_rated and self.slot_value:
+            value = self.slot_value * member.reported_slot_count
             member.token_value = (
                 min(value, _MAX_PROBATION_VALUE) if member.is_on_probation else value
             )
