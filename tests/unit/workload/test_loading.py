@@ -135,6 +135,11 @@ def test_same_fleet_gets_more_processes_for_a_heavier_load(override: str) -> Non
     assert heavy > 2 * usual
 
 
+def test_scarce_bandwidth_gets_processes_for_its_many_pieces() -> None:
+    workload = load_workload(WORKLOADS_DIRECTORY / "home-15gb.toml")
+    assert choose_process_count(workload, draw_fleet(workload).machines) >= 6
+
+
 def test_unknown_system_setting_is_refused_by_name() -> None:
     with pytest.raises(WorkloadError, match="max_tries"):
         build_run_settings(load_workload(SMOKE_PATH, ["run.max_tries=9"]))

@@ -10,12 +10,16 @@ from rollex.bench.fleet.context import Shard
 from rollex.bench.workload.machines import Machine
 from rollex.bench.workload.schema import Workload
 from rollex.cluster.invites import create_invite
+from rollex.weights.format.index import choose_min_piece_count
+from rollex.weights.swarm.pacing import BYTES_PER_MBIT
 
 # Established machines start with the reputation of this many honest samples.
 PRIOR_REPUTATION = 1000
 # A fleet process's CPU time for one sample, and for one machine to fetch a version or to reconnect.
 SAMPLE_CPU_S = 0.003
 TRANSFER_CPU_S = 0.015
+# And for one piece if bandwidth is scarce, with the declined offers and the forwarding.
+SCARCE_PIECE_CPU_S = 0.002
 # Above this, a burst's scheduling delay approaches the limit of a valid run.
 MAX_CORES_PER_PROCESS = 0.6
 # The most, since each has two sockets; and with enough cores, which reconnections need.
@@ -55,7 +59,11 @@ def _estimate_cores(workload: Workload, online: Sequence[Machine]) -> float:
         machine.hardware.upload_mbit_s * machine.weight_upload_share for machine in online
     )
     delivery_s = max(_MIN_DELIVERY_S, len(online) * delta_mbit / supply_mbit_s)
-    return samples_per_s * SAMPLE_CPU_S + len(online) * TRANSFER_CPU_S / delivery_s
+    transfer_s = TRANSFER_CPU_S
+    if delivery_s > workload.learner.step_interval_s:
+        piece_count = choose_min_piece_count(int(delta_mbit * BYTES_PER_MBIT))
+        transfer_s = max(transfer_s, piece_count * SCARCE_PIECE_CPU_S)
+    return samples_per_s * SAMPLE_CPU_S + len(online) * transfer_s / delivery_s
 
 
 def list_account_rows(machines: Sequence[Machine]) -> list[AccountRow]:
