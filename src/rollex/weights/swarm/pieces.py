@@ -66,8 +66,6 @@ class Catalog:
     def __init__(self) -> None:
         self.artifacts: dict[bytes, Artifact] = {}
         self.newest_delta: Artifact | None = None
-        # By index digest of a step delta, the number of versions after its own.
-        self.later_delta_counts: dict[bytes, int] = {}
         self.step_s = math.inf
         self.median_delta_bytes = self._horizon_bytes = 0
         self._costs: dict[bytes, float] = {}
@@ -79,9 +77,6 @@ class Catalog:
         self.artifacts = {artifact.file.index_digest: artifact for artifact in artifacts}
         deltas = [artifact for artifact in artifacts if artifact.is_step_delta]
         self.newest_delta = deltas[-1] if deltas else None
-        self.later_delta_counts = {
-            delta.file.index_digest: manifest.version - delta.version for delta in deltas
-        }
         sizes = sorted(delta.file.size for delta in deltas) or [0]
         self.median_delta_bytes = sizes[len(sizes) // 2]
         self._horizon_bytes = 1 + HORIZON_VERSION_COUNT * self.median_delta_bytes

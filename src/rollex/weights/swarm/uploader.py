@@ -37,9 +37,6 @@ _MIN_ACCEPTED_SHARE = 0.2
 # A forwarded piece is uploaded several times. It ranks higher for up to this share of a file.
 _FORWARDED_RANK_FACTOR = 32.0
 _MAX_FORWARDED_SHARE = 0.25
-# A rank grows with the backlog, in deltas, so that receivers of similar value advance together.
-_MAX_BACKLOG = 1.5
-_MAX_LATER_DELTA_COUNT = 2
 
 
 @dataclass(eq=False, slots=True)
@@ -227,15 +224,11 @@ class Uploader:
         return True
 
     def _compute_rank(self, receiver: _Receiver, is_forwarded: bool, file: PieceFile) -> float:
-        digest, missing_mask = receiver.requests[is_forwarded]
+        digest, _ = receiver.requests[is_forwarded]
         rank = self._catalog.compute_rank(digest, receiver.link.receiver_value)
         copy_count = receiver.offer_counts[digest] / file.piece_count
         if copy_count >= pieces.MAX_COPY_COUNT:
             return rank * pieces.EXCESS_RANK_FACTOR
-        later_count = self._catalog.later_delta_counts.get(digest, math.inf)
-        if not is_forwarded and later_count <= _MAX_LATER_DELTA_COUNT:
-            backlog = later_count + missing_mask.bit_count() / file.piece_count
-            return rank * (1 + min(backlog, _MAX_BACKLOG))
         is_preferred = is_forwarded and copy_count < _MAX_FORWARDED_SHARE
         return rank * _FORWARDED_RANK_FACTOR if is_preferred else rank
 
