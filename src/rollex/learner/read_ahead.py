@@ -41,6 +41,7 @@ class ReadAhead:
         self._unfilled_step: int | None = None
         self._has_new_target = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
+        self._extra_claim: asyncio.Task[None] | None = None
 
     def set_target(self, sample_count: int, max_bytes: int, after_step: int | None = None) -> None:
         """Fill the buffer up to both limits, but take nothing that a rank needs in `after_step`."""
@@ -51,19 +52,20 @@ class ReadAhead:
         )
         self._has_new_target.set()
         if max_bytes and (self._task is None or self._task.done()):
-            self._task = asyncio.create_task(self._run())
+            self._task = asyncio.create_task(_run_until_error(self._run))
+
+    def start_extra_claim(self, claim: Callable[[], Awaitable[None]]) -> None:
+        """Run `claim` in the background, unless the previous one is still running."""
+        if self._extra_claim is None or self._extra_claim.done():
+            self._extra_claim = asyncio.create_task(_run_until_error(claim))
 
     def close(self) -> None:
-        if self._task is not None:
-            self._task.cancel()
+        for task in filter(None, (self._task, self._extra_claim)):
+            task.cancel()
 
     async def _run(self) -> None:
-        try:
-            while True:
-                await self._approach_target()
-        except RollexError as error:
-            # The trainer's next call meets the same error, and reports it.
-            logger.debug("reading ahead has stopped: %s", error)
+        while True:
+            await self._approach_target()
 
     async def _approach_target(self) -> None:
         """Make one call, after which the target may have changed."""
@@ -84,3 +86,11 @@ class ReadAhead:
             max_count = min(free_count, buffer.unclaimed.ready_count // self._rank_count)
             if not await buffer.add_samples(max_count, ClaimScope.COMPLETE, free_bytes):
                 await asyncio.sleep(_EMPTY_CLAIM_DELAY_S)
+
+
+async def _run_until_error(run: Callable[[], Awaitable[None]]) -> None:
+    try:
+        await run()
+    except RollexError as error:
+        # The trainer's next call meets the same error, and reports it.
+        logger.debug("reading ahead has stopped: %s", error)

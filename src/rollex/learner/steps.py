@@ -187,11 +187,16 @@ class StepPlanner:
         return max(self._batch_size, _FINAL_SHARE_OF_STEP * step_size)
 
     async def _claim_expiring_groups(self, max_count: int, free_count: int) -> None:
-        """A step that will not be full leaves late arrivals to its last claim."""
-        has_spare_capacity = self._count_ready_samples() + max_count <= free_count
-        if self._duration_s or not (has_spare_capacity and self._has_drained_expiring_groups):
+        """A step that will not be full seals meanwhile. Its last claim takes late arrivals."""
+
+        async def add_samples() -> None:
             count = await self._buffer.add_samples(max_count, ClaimScope.EXPIRING)
             self._has_drained_expiring_groups = self._is_short_claim(count, max_count)
+
+        if self._duration_s or self._count_ready_samples() + max_count > free_count:
+            await add_samples()
+        elif not self._has_drained_expiring_groups:
+            self._read_ahead.start_extra_claim(add_samples)
 
     def _is_short_claim(self, count: int, max_count: int) -> bool:
         return count <= max(0, max_count - self._settings.group_size)

@@ -8,9 +8,10 @@ from unittest.mock import AsyncMock
 import pytest
 
 from rollex.cluster.trainer import connect_learner
+from rollex.learner.claims import ClaimBuffer
 from rollex.learner.reading import SampleReader
 from rollex.learner.steps import StepPlanner
-from rollex.protocol.commands import AddBan
+from rollex.protocol.commands import AddBan, ClaimScope
 from rollex.protocol.samples import SampleState
 from rollex.protocol.segments import Segment
 from tests.support.cluster import (
@@ -125,6 +126,30 @@ async def test_step_with_spare_capacity_does_not_claim_before_each_seal():
         if len(claim_indexes) == 4:
             harness.deliver_samples([late_lease])
     assert (claim_indexes[6], sample_count) == (claim_indexes[2], 34)
+
+
+async def test_step_with_spare_capacity_seals_while_it_claims_expiring_groups(monkeypatch):
+    harness = await create_harness(0, min_batch_samples=4, max_batch_samples=64)
+    harness.deliver_samples(harness.lease_tasks(32)[:1])
+    for _ in range(4):
+        await harness.publish_version()
+    harness.deliver_samples(harness.lease_tasks(32))
+    is_claim_blocked, can_claim = asyncio.Event(), asyncio.Event()
+
+    async def add_samples_later(buffer, max_count, scope, *args, add=ClaimBuffer.add_samples):
+        if scope is ClaimScope.EXPIRING:
+            is_claim_blocked.set()
+            await can_claim.wait()
+        return await add(buffer, max_count, scope, *args)
+
+    monkeypatch.setattr(ClaimBuffer, "add_samples", add_samples_later)
+    sample_count = 0
+    async for batch in harness.learner.stream_batches(seal_size=4):
+        await wait_until(lambda: not harness.state.batches.complete_sample_count)
+        sample_count += len(batch.samples)
+        if is_claim_blocked.is_set():
+            can_claim.set()
+    assert (can_claim.is_set(), sample_count) == (True, 33)
 
 
 async def test_sample_that_was_read_ahead_is_kept_when_its_first_tokens_become_context():
