@@ -25,6 +25,7 @@ from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.queries import (
+    LOST_RECORDS_RUN_ID,
     CountConsumedSamples,
     GetPosition,
     GetStatus,
@@ -70,7 +71,7 @@ class WorkerImpact(Struct):
     # The worker's consumed samples that are not listed, since they precede the steps read.
     earlier_consumed_count: int
     # Its consumed samples of earlier runs, if this run started from an earlier run's checkpoint.
-    # None if they are unknown: 0.5.0 kept only the count of its account, or a cell is abandoned.
+    # None if they are unknown: 0.5.0 kept only the count of its account, or a cell lost records.
     inherited_consumed_count: int | None = 0
     # Its audits and disputed scores that ended without a decision, in all runs.
     undecided_check_count: int = 0
@@ -258,7 +259,8 @@ async def count_inherited_samples(clients: Clients, workers: list[WorkerSummary]
     points = await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)
     if points.start is None:
         return 0
-    if await _list_abandoned_cell_indexes(clients):
+    has_lost_records = LOST_RECORDS_RUN_ID in points.ancestor_run_ids
+    if has_lost_records or await _list_abandoned_cell_indexes(clients):
         return None
     if b"" not in points.ancestor_run_ids:
         workers = [each for each in workers if each.last_consumed_run_id in points.ancestor_run_ids]

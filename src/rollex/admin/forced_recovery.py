@@ -29,7 +29,7 @@ from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
-from rollex.exchange.survivors import end_incomplete_run, reconcile_survivor
+from rollex.exchange.survivors import end_incomplete_run, mark_lost_records, reconcile_survivor
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.commands import RecordBackup
@@ -106,6 +106,8 @@ async def write_survivor_backup(config: Config, clients: Clients, path: Path) ->
     had_run, dropped = state.root.run is not None, []
     if conflicting_indexes or missing:
         dropped = end_incomplete_run(state, remote_states, missing)
+    if conflicting_indexes:
+        mark_lost_records(state)
     _record_own_backup(state.root)
     with lock_backup(path):
         await copy_to_backup(clients, states, path, payloads)

@@ -151,7 +151,8 @@ def report_ban(
     elif impact.inherited_consumed_count is None:
         print(
             "It is unknown whether the checkpoint that this run started from includes the worker's "
-            "samples: a run that 0.5.0 ended trained on samples of its account."
+            "samples: a run that 0.5.0 ended trained on samples of its account, or a recovery "
+            "from a survivor has lost records."
         )
     elif impact.inherited_consumed_count:
         print(

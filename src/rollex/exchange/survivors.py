@@ -19,6 +19,7 @@ from rollex.protocol.cells import MIN_SKIPPED_WORKER_IDS, CellReport, ForwardedB
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.manifests import Manifest
+from rollex.protocol.queries import LOST_RECORDS_RUN_ID
 from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause, Checkpoint
 
 
@@ -64,6 +65,11 @@ def end_incomplete_run(
         _adopt_members(state, remote.cell, index)
         _forward_bans(state, remote.cell, index, pending_bans)
     return dropped
+
+
+def mark_lost_records(state: State) -> None:
+    """Call after `end_incomplete_run` if a cell may lack samples that a checkpoint includes."""
+    state.root.ancestor_run_ids += (LOST_RECORDS_RUN_ID,)
 
 
 def _end_root_run(state: State, missing_digests: Container[bytes]) -> list[Checkpoint]:

@@ -272,6 +272,10 @@ class CountReadySamples(Query[SampleCounts]):
     allow_partial: bool = False
 
 
+# In `ancestor_run_ids`: a recovery from survivors has lost some of a cell's consumed samples.
+LOST_RECORDS_RUN_ID = b"lost records"
+
+
 class RestartPoints(Struct):
     """`points` is oldest first, and has those of the run or, while there is none, of the last run.
 

@@ -219,3 +219,31 @@ async def test_two_cells_resume_if_they_agree_and_otherwise_start_the_next_run(
             return len(await run_rollex_json(*arguments)) == 2
 
         await poll_until(has_enrolled)
+
+
+async def test_report_calls_no_start_clean_that_has_samples_that_the_survivor_missed(tmp_path):
+    async with LocalCluster(tmp_path / "cluster", cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        flags = ["--config", cluster.directory]
+        await start_run(cluster, 2)
+        await wait_for_replication(cluster)
+        await cluster.stop_process("ledger-5")
+        for index, account in enumerate(["carl", "dora"]):
+            await start_worker(cluster, "laptop", account)
+            await wait_for_cell(cluster, index, lambda status: status.online_worker_count == 2)
+        [machine] = await run_rollex_json("account", "machines", "dora", *flags)
+        samples = []
+        while not any(each.record.worker_id == machine["worker_id"] for each in samples):
+            samples = await train_steps(cluster.config_path, 1)
+        names = await stop_front(cluster, 2)
+        await erase_two_nodes(cluster, 1)
+        await recover_and_restore(cluster, tmp_path / "survivor.tar", 2)
+        for name in names:
+            cluster.start_process(name)
+        await run_rollex("invite", "resume", "--all", *flags)
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+        await poll_until(lambda: run_rollex_json("account", "machines", "dora", *flags))
+        await run_rollex("ban", "add", machine["public_key"], "--reason=poisoner", *flags)
+        report = await run_rollex_json("ban", "report", machine["public_key"], *flags)
+        # Version 0 is the old run's last checkpoint, which has dora's samples.
+        assert report["inherited_consumed_count"] is report["last_clean_checkpoint"] is None
