@@ -9,7 +9,7 @@ import msgspec
 
 from rollex.ledger.client.origins import CallSequencer
 from rollex.ledger.client.replica_protocol import DONE, NOT_READY
-from rollex.ledger.replica.calls import Call, count_reveals, has_session_update
+from rollex.ledger.replica.calls import Call, count_reveals
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt, Upload
 from rollex.protocol.commands import Command, Intake, TakeChecks
 from rollex.protocol.errors import RefusedError
@@ -185,6 +185,5 @@ class LedgerClient:
         is_command = isinstance(message, Command)
         responder = _Responder(self._cluster, replica, body if is_command else None, mailbox)
         wait_ms = wait * self._world.ms_per_tick
-        reveal_count, is_update = count_reveals(message), has_session_update(message)
-        call = Call(responder, not is_command, body, wait_ms, True, reveal_count, is_update)
+        call = Call(responder, not is_command, body, wait_ms, True, count_reveals(message))
         replica.run_event(replica.core.handle_call, call)

@@ -1,6 +1,5 @@
 """The order in which a leader proposes commands and ticks."""
 
-from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
 
@@ -14,7 +13,6 @@ from rollex.consensus.messages import AppendReply
 from rollex.ledger.client.replica_protocol import NOT_LEADER
 from rollex.ledger.replica.calls import Call
 from rollex.ledger.replica.core import ReplicaCore
-from rollex.ledger.replica.requests import MAX_SESSION_UPDATE_DELAY_MS, SESSION_UPDATE_BACKLOG_BYTES
 from rollex.protocol.envelopes import decode_log_command
 
 
@@ -72,48 +70,3 @@ def test_snapshots_wait_only_for_a_follower_that_is_receiving_the_current_one():
     assert leader.is_sending_snapshot
     leader.followers[1].handle_reply(AppendReply(1, state.term, 1, True, 0, 100, 100, None, 0, 0))
     assert not leader.is_sending_snapshot
-
-
-def create_busy_leader():
-    core = create_leader()
-    core.node.leader.propose(bytes(SESSION_UPDATE_BACKLOG_BYTES))
-    state = core.node.state
-    state.commit_index = state.log.last_index
-    return core
-
-
-def create_session_update(on_reply=None):
-    return replace(create_call(b"update", on_reply=on_reply), is_session_update=True)
-
-
-def test_session_update_waits_for_a_busy_applier_and_other_commands_do_not():
-    core = create_busy_leader()
-    reveal = replace(create_call(b"reveal", reveal_count=1), is_session_update=True)
-    for call in (create_session_update(), reveal, create_call(b"seal")):
-        core.handle_call(call)
-    core.advance_time(1)
-    assert list_commands(core)[1:3] == [b"reveal", b"seal"]
-    assert b"update" not in list_commands(core)
-
-    core.jobs.applied_index = core.node.state.commit_index
-    core.advance_time(10)
-    assert b"update" in list_commands(core)
-
-
-def test_session_update_waits_no_longer_than_the_limit():
-    core = create_busy_leader()
-    core.handle_call(create_session_update())
-    for now_ms in range(MAX_SESSION_UPDATE_DELAY_MS + 1):
-        assert b"update" not in list_commands(core)
-        core.node.state.now_ms = now_ms
-        core._propose_commands()
-    assert b"update" in list_commands(core)
-
-
-def test_waiting_session_update_is_redirected_when_the_term_ends():
-    core, replies = create_busy_leader(), []
-    core.handle_call(create_session_update(replies.append))
-    core.advance_time(1)
-    core.node.leader = None
-    core.advance_time(2)
-    assert replies == [NOT_LEADER]

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from rollex.protocol.commands import Intake
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.operations import RevealBundle, UpdateSessions
+from rollex.protocol.operations import RevealBundle
 
 
 class Responder(Protocol):
@@ -25,13 +25,8 @@ class Call:
     # Whether to run it after `wait_ms` even if it is not ready.
     is_final: bool
     reveal_count: int
-    is_session_update: bool = False
 
 
 def count_reveals(message: object) -> int:
     operations = message.operations if isinstance(message, Intake) else []
     return sum(len(each.reveals) for each in operations if type(each) is RevealBundle)
-
-
-def has_session_update(message: object) -> bool:
-    return isinstance(message, Intake) and UpdateSessions in map(type, message.operations)

@@ -11,18 +11,13 @@ from rollex.ledger.replica.jobs import JobQueue
 MAX_LONG_POLL_COUNT = 4096
 MAX_QUEUED_COUNT = 65_536
 MAX_QUEUED_BYTES = 64 * 2**20
-# About 10 ms of the applier's time. Session updates are proposed while it has less than this.
-SESSION_UPDATE_BACKLOG_BYTES = 32 * 2**10
-# Well below the 2 s after which a gateway reports the ledger as unreachable.
-MAX_SESSION_UPDATE_DELAY_MS = 1000
 
 
 class LeaderRequests:
     """A long poll is watched until it is ready. Then a command is proposed, or a query confirmed.
 
     Commands are proposed in order of arrival. Each client has few in flight, so no load of
-    acknowledgements can starve the seals and verdicts that free capacity. Only gateways' session
-    updates without reveals wait for a busy applier: they have seconds of slack.
+    acknowledgements can starve the seals and verdicts that free capacity.
     """
 
     def __init__(self, leader: Leader, state: State, jobs: JobQueue) -> None:
@@ -32,8 +27,6 @@ class LeaderRequests:
         # By watch ID, each with the time at which it expires.
         self._long_polls: dict[int, tuple[Call, int]] = {}
         self._commands: deque[Call] = deque()
-        # Each with the time at which it is proposed whatever the backlog.
-        self._session_updates: deque[tuple[Call, int]] = deque()
         self.queued_bytes = 0
         # By log index. The entry is that call's command, because a leader never replaces entries.
         self.proposed_calls: dict[int, Call] = {}
@@ -64,8 +57,6 @@ class LeaderRequests:
     def propose_commands(self) -> list[Call]:
         """Return the calls that were proposed."""
         calls = []
-        if self.leader.can_propose:
-            self._release_session_updates()
         while self.leader.can_propose and self._commands:
             calls.append(call := self._commands.popleft())
             self.queued_bytes -= len(call.encoded_message)
@@ -81,18 +72,10 @@ class LeaderRequests:
         for call in (
             *map(self._end_long_poll, list(self._long_polls)),
             *self._commands,
-            *[call for call, _ in self._session_updates],
             *[call for _, call in self._reads],
             *self.proposed_calls.values(),
         ):
             call.responder.reply(NOT_LEADER)
-
-    def _release_session_updates(self) -> None:
-        updates, free_bytes = self._session_updates, SESSION_UPDATE_BACKLOG_BYTES
-        free_bytes -= self._jobs.backlog_bytes
-        while updates and (free_bytes > 0 or updates[0][1] <= self._state.now_ms):
-            self._commands.append(call := updates.popleft()[0])
-            free_bytes -= len(call.encoded_message)
 
     def _end_long_poll(self, watch_id: int) -> Call:
         self._jobs.end_watch(watch_id)
@@ -100,15 +83,10 @@ class LeaderRequests:
 
     def _enqueue_call(self, call: Call) -> None:
         queued_count = len(self._commands) + len(self._reads) + self._jobs.query_count
-        queued_count += len(self._session_updates)
         if queued_count >= MAX_QUEUED_COUNT or self.queued_bytes >= MAX_QUEUED_BYTES:
             call.responder.reply(OVERLOADED)
         elif call.is_query:
             self._reads.append((self.leader.request_read(), call))
         else:
             self.queued_bytes += len(call.encoded_message)
-            if call.is_session_update and not call.reveal_count:
-                due_at_ms = self._state.now_ms + MAX_SESSION_UPDATE_DELAY_MS
-                self._session_updates.append((call, due_at_ms))
-            else:
-                self._commands.append(call)
+            self._commands.append(call)

@@ -34,7 +34,7 @@ from rollex.ledger.client.replicas import STATUS_TIMEOUT_S
 from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
-from rollex.ledger.replica.calls import Call, Responder, count_reveals, has_session_update
+from rollex.ledger.replica.calls import Call, Responder, count_reveals
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.divergence import DivergenceError
 from rollex.ledger.replica.peers import Peers
@@ -276,8 +276,7 @@ class _Replica:
         if role in LIMITED_ROLES and isinstance(message, GetRun):
             responder = RoleViewResponder(request, role, load_signer)
         wait_ms, is_final = min(wait_ms, MAX_WAIT_MS), bool(flags & FINAL_FLAG)
-        reveal_count, is_update = count_reveals(message), has_session_update(message)
-        call = Call(responder, is_query, body, wait_ms, is_final, reveal_count, is_update)
+        call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
         if self._root_barrier and self._node.leader and needs_root_barrier(call, message):
             self._root_barrier.add_call(call)
         else:
