@@ -18,12 +18,12 @@ from rollex.protocol.run import SamplingParameters
 _SEQUENCE_COUNT = 20
 _PAGES_PER_SEQUENCE = 3
 # For each step, the seed of its weights and the token counts of the first sequences. They cover
-# one row, a decoding batch, mixed steps, chunks that cross pages and a change of weights.
+# 1 to 4 rows, a decoding batch, mixed steps, chunks that cross pages and a change of weights.
 _STEPS = (
     (0, (67,)),
     (0, (1,)),
     (0, (70, 5, *[2] * (_SEQUENCE_COUNT - 2))),
-    (1, (1, 1, 1)),
+    *((1, (1,) * count) for count in (2, 3, 4)),
     (1, (1,) * _SEQUENCE_COUNT),
 )
 _MAX_OUTPUT_COUNT = 9

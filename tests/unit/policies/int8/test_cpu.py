@@ -51,7 +51,7 @@ def test_wide_matrices_are_divided_into_blocks_of_rows(instruction_set):
     reference, backend = create_backends(
         architecture, create_weights(architecture), instruction_set
     )
-    for row_count in (1, 4, 5, 16, 33, 67):
+    for row_count in (1, 2, 3, 4, 5, 16, 33, 67):
         step = create_prefill(row_count, row_count)
         np.testing.assert_array_equal(backend.compute_logits(step), reference.compute_logits(step))
 
@@ -79,17 +79,19 @@ def test_extreme_weights_give_the_results_of_the_reference(instruction_set, scal
 
 
 @pytest.mark.parametrize("instruction_set", list_instruction_sets())
-def test_largest_products_do_not_saturate(instruction_set):
+@pytest.mark.parametrize("min_weight", [-127, -128])
+def test_largest_products_do_not_saturate(instruction_set, min_weight):
     """One value per block makes every rotated input 127 or -127, and all weights are as large."""
     architecture = replace(SMALL, layer_count=1, hidden_size=4096, intermediate_size=64)
     weights = Weights(0, bytes(32), create_seeded_file(architecture))
     tensors = view_tensors(architecture, weights.buffer)
     tensors["embedding"][:] = np.where(tensors["embedding"][:, ::64] < 0, -127, 127).repeat(64, 1)
-    tensors["0.qkv"][:] = np.where(tensors["0.qkv"] < 0, -127, 127)
+    tensors["0.qkv"][:] = np.where(tensors["0.qkv"] < 0, min_weight, 127)
     tensors["0.attention_norm"][:] = 1
     reference, backend = create_backends(architecture, weights, instruction_set)
-    step = create_prefill(128, 128)
-    np.testing.assert_array_equal(backend.compute_logits(step), reference.compute_logits(step))
+    for row_count in (1, 2, 3, 4, 128):
+        step = create_prefill(row_count, row_count)
+        np.testing.assert_array_equal(backend.compute_logits(step), reference.compute_logits(step))
 
 
 @pytest.mark.parametrize("output_count", [0, 1, 300])

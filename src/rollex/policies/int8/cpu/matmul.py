@@ -2,6 +2,7 @@
 
 A task computes a range of columns, in panels, for a block of rows. The instructions need one
 operand packed, which each thread does in its scratch memory: rows for AMX, and otherwise a panel.
+With few rows, packing would take longer than the products, so those follow the weights' rows.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -32,15 +33,21 @@ from rollex.policies.int8.cpu.ir import (
 )
 from rollex.policies.int8.cpu.kernel import CACHE_LINE_BYTES, Bytes, Floats, Task
 from rollex.policies.int8.cpu.tiles import STEP_BYTES, TileProduct, loop_tiles
-from rollex.policies.int8.cpu.vectors import LANE_COUNT, fold_lanes, transpose_vectors
+from rollex.policies.int8.cpu.vectors import (
+    LANE_COUNT,
+    fold_lanes,
+    reduce_vectors,
+    transpose_vectors,
+)
 
 # The columns of a task are a multiple of this, and a matrix has at least as many.
 PANEL_SIZE = 32
 # The scratch memory before the packed operand: the identity of the block, and AMX's sums.
 SCRATCH_HEADER_BYTES = CACHE_LINE_BYTES + 4 * PANEL_SIZE**2
-_MIN_AMX_ROW_COUNT = 5
 # Prefetching from several pages at once keeps more requests in flight.
 _STREAM_COUNT = 4
+_MAX_UNPACKED_ROW_COUNT = 4
+_PREFETCH_DISTANCE_BYTES = 1024
 
 # Yields the first column of each panel, and the offset from it of the weights to prefetch.
 _Panels = Iterator[tuple[Value, Value]]
@@ -75,18 +82,66 @@ def multiply_matrices(task: Task, arguments: Product) -> None:
     identity = task.scratch.view(INT64)
     is_new_block = identity[0].differs_from(task.phase_id) | identity[1].differs_from(first_row)
     identity[0], identity[1] = task.phase_id, first_row
+    stop = compute_minimum(first_column + width, block.column_count)
 
     def loop_panels() -> _Panels:
-        stop = compute_minimum(first_column + width, block.column_count)
         for column in loop(first_column, stop, PANEL_SIZE):
             # A last, partial panel overlaps the one before it, and writes equal values there.
             start = compute_minimum(column, block.column_count - PANEL_SIZE)
             # The panel after the last is another thread's, so the last prefetches itself.
             yield start, select(column + PANEL_SIZE < stop, block.depth * PANEL_SIZE, 0)
 
-    for uses_amx in amx.branch_on_rows(task.instruction_set, block.row_count, _MIN_AMX_ROW_COUNT):
-        multiply = _multiply_with_amx if uses_amx else _multiply_with_vectors
+    for row_count in range(1, _MAX_UNPACKED_ROW_COUNT + 1):
+        with when(block.row_count.equals(row_count)):
+            _multiply_unpacked(task.instruction_set, block, row_count, first_column, stop)
+    with when(block.row_count > _MAX_UNPACKED_ROW_COUNT):
+        multiply = _multiply_with_amx if task.instruction_set.has_amx else _multiply_with_vectors
         multiply(task, block, is_new_block, loop_panels())
+
+
+def _multiply_unpacked(
+    instruction_set: InstructionSet, block: Product, row_count: int, start: Value, stop: Value
+) -> None:
+    """Each stream reads its own consecutive columns, and a vector's lanes divide the depth."""
+    depth, vector_bytes = block.depth, 4 * instruction_set.lane_count
+    zeros, mask = make_constant(0, INT32, instruction_set.lane_count), instruction_set.key_mask
+    inputs = [block.inputs + depth * row for row in range(row_count)]
+    offsets = [_sum_bytes(instruction_set, each, depth) * mask if mask else 0 for each in inputs]
+    stream_length = (stop - start + _STREAM_COUNT - 1) // _STREAM_COUNT
+    for first_column in loop(start, start + stream_length):
+        # Streams that would pass `stop` repeat the last column.
+        columns = [
+            compute_minimum(first_column + stream_length * stream, stop - 1)
+            for stream in range(_STREAM_COUNT)
+        ]
+        streams = [block.weights + column * depth for column in columns]
+        sums = [[Variable(zeros) for _ in streams] for _ in inputs]
+        for line in loop(0, depth, CACHE_LINE_BYTES):
+            for weights in streams:
+                weights.prefetch(line + _PREFETCH_DISTANCE_BYTES)
+            for index in (line + each for each in range(0, CACHE_LINE_BYTES, vector_bytes)):
+                vectors = [each.load(index, vector_bytes) for each in inputs]
+                for stream, weights in enumerate(streams):
+                    values = weights.load(index, vector_bytes)
+                    for vector, row_sums in zip(vectors, sums, strict=True):
+                        # Only the operand that becomes unsigned may be -128.
+                        operands = (values ^ mask, vector) if mask else (vector, values)
+                        total = row_sums[stream]
+                        total.value = instruction_set.add_signed_products(total.value, *operands)
+        for row, row_sums in enumerate(sums):
+            folded = [fold_lanes(each.value, add, _STREAM_COUNT) for each in row_sums]
+            totals = reduce_vectors(folded, add) + offsets[row]
+            for column, column_total in zip(columns, totals.split(1), strict=True):
+                _store_products(block, column_total, make_index(row), column)
+
+
+def _sum_bytes(instruction_set: InstructionSet, values: Pointer, count: Value) -> Value:
+    ones = make_constant(1, INT8, 4 * instruction_set.lane_count)
+    sums = Variable(make_constant(0, INT32, instruction_set.lane_count))
+    for index in loop(0, count, ones.lane_count):
+        vector = values.load(index, ones.lane_count)
+        sums.value = instruction_set.add_dot_products(sums.value, ones, vector)
+    return fold_lanes(sums.value, add)
 
 
 def _multiply_with_vectors(
@@ -143,18 +198,17 @@ def _locate_rows(instruction_set: InstructionSet, block: Product, memory: Pointe
 
 
 def _prepare_rows(instruction_set: InstructionSet, block: Product, rows: _Rows) -> None:
-    lane_count = instruction_set.lane_count
-    ones = make_constant(1, INT8, 4 * lane_count)
+    vector_bytes = 4 * instruction_set.lane_count
     count = Variable(make_constant(0, INT32))
     rows.starts[0] = 0
     for row in loop(0, block.row_count):
-        sums, start = Variable(make_constant(0, INT32, lane_count)), row * block.depth
-        for index in loop(0, block.depth, ones.lane_count):
-            vector = block.inputs.load(start + index, ones.lane_count)
-            sums.value = instruction_set.add_dot_products(sums.value, ones, vector)
-            if instruction_set.saturates:
+        start = row * block.depth
+        total = _sum_bytes(instruction_set, block.inputs + start, block.depth)
+        rows.offsets[row] = total * instruction_set.sign_mask
+        if instruction_set.saturates:
+            for index in loop(0, block.depth, vector_bytes):
+                vector = block.inputs.load(start + index, vector_bytes)
                 rows.bytes[start + index] = _extract_remainders(vector, index, rows, count)
-        rows.offsets[row] = fold_lanes(sums.value, add) * instruction_set.sign_mask
         rows.starts[row + 1] = count.value
 
 
