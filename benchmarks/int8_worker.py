@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import contextlib
 import json
+import math
 import os
 import signal
 import subprocess
@@ -78,6 +79,10 @@ async def measure_roles(cluster, batch_size, sample_count, server_core):
         cluster, lambda status: status.totals.acknowledged_count >= sample_count
     )
     await cluster.stop_process("worker", signal.SIGKILL)
+    sample_s = (generated_at - started_at) / sample_count
+    if first_count >= sample_count - 1:
+        # With small batches the verifier keeps up, and no whole audit is left to time.
+        return sample_s, math.nan
     move_processes(cluster.processes["verifier-0"].pid, cores)
     audits_started_at = generated_at
     if first_count:
@@ -89,7 +94,7 @@ async def measure_roles(cluster, batch_size, sample_count, server_core):
         cluster, lambda status: status.totals.reexecuted_count >= sample_count
     )
     audit_s = (audited_at - audits_started_at) / (last_count - first_count)
-    return (generated_at - started_at) / sample_count, audit_s
+    return sample_s, audit_s
 
 
 async def measure_cluster(engine, directory, batch_size, length, server_core):
