@@ -1,0 +1,102 @@
+"""Faults while a leader copies a follower's snapshot."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from rollex.consensus.log import Entry, Snapshot
+from rollex.consensus.messages import SnapshotChunk
+from rollex.ledger.replica import snapshots
+from rollex.protocol.errors import UnavailableError
+from rollex.storage.disk import Disk
+from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
+from tests.unit.consensus.test_pacing import create_leader
+
+LAST_INDEX = 20
+# By node index. Node 1 has the newer snapshot.
+SNAPSHOT_INDEXES = {1: 15, 2: 10}
+
+
+def build_chunks(node_index):
+    return [bytes([node_index]) * CHUNK_BYTES, b"last chunk of node %d" % node_index]
+
+
+class Followers:
+    """Replaces `Peers`. `alter_reply` gets the description of node 1's snapshot with chunk 1."""
+
+    def __init__(self, log, alter_reply):
+        self._snapshots = {
+            node_index: replace(log.describe_snapshot(index), chunk_count=2)
+            for node_index, index in SNAPSHOT_INDEXES.items()
+        }
+        self._alter_reply = alter_reply
+
+    async def list_statuses(self, _timeout_s):
+        return [
+            SimpleNamespace(node_index=node_index, snapshot_index=index)
+            for node_index, index in SNAPSHOT_INDEXES.items()
+        ]
+
+    async def fetch_snapshot_chunk(self, node_index, chunk_index):
+        snapshot = self._snapshots[node_index]
+        if (node_index, chunk_index) == (1, 1):
+            snapshot = self._alter_reply(snapshot)
+        return snapshot, build_chunks(node_index)[chunk_index]
+
+
+@pytest.fixture
+def core(monkeypatch):
+    """A leader whose next snapshot is due, but not overdue."""
+    monkeypatch.setattr(snapshots, "LARGE_STATE_BYTES", 0)
+    monkeypatch.setattr(snapshots, "_COPY_RETRY_INTERVAL_S", 0)
+    core = create_leader()
+    state = core.node.state
+    state.log.append_entries([Entry(state.term, 0, b"")] * (LAST_INDEX - state.log.last_index))
+    state.commit_index = core.jobs.sent_index = LAST_INDEX
+    return core
+
+
+async def update_snapshot(core, directory, alter_reply):
+    files, peers = SnapshotFiles(directory, Disk()), Followers(core.node.state.log, alter_reply)
+    await snapshots.Snapshots(
+        core, files, None, peers, None, core.count_log_bytes()
+    )._update_snapshot()
+    return files
+
+
+def drop_connection(_snapshot):
+    raise UnavailableError("connection lost")
+
+
+@pytest.mark.parametrize(
+    ("alter_reply", "expected_node_index"),
+    [
+        (lambda snapshot: snapshot, 1),
+        (drop_connection, 2),
+        (lambda snapshot: replace(snapshot, index=snapshot.index + 1), 2),
+        (lambda snapshot: replace(snapshot, term=snapshot.term + 1), 2),
+    ],
+    ids=["no fault", "connection lost", "newer snapshot", "snapshot of another log"],
+)
+async def test_copy_has_the_chunks_of_one_snapshot(
+    core, tmp_path, alter_reply, expected_node_index
+):
+    files = await update_snapshot(core, tmp_path, alter_reply)
+    snapshot = core.node.state.log.snapshot
+    assert snapshot.index == SNAPSHOT_INDEXES[expected_node_index]
+    assert files.read_chunks(snapshot) == build_chunks(expected_node_index)
+
+
+async def test_deposed_leader_receives_a_snapshot_during_its_copy(core, tmp_path):
+    """Until its next write begins, the applier's index is then before the start of the log."""
+    term = core.node.state.term + 1
+    received = Snapshot(50 * LAST_INDEX, term, 0, chunk_count=1)
+
+    def depose_leader(snapshot):
+        core.node.receive(SnapshotChunk(2, term, received, 0, b"state"))
+        return snapshot
+
+    await update_snapshot(core, tmp_path, depose_leader)
+    assert core.node.state.log.snapshot == received
+    assert not list(tmp_path.iterdir())
