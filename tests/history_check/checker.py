@@ -49,6 +49,7 @@ MAX_SUSPENSION_COUNT = 3
 MOVE_DELAY_VERSIONS = 2
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
+DISPUTING_OUTCOMES = "suspected", "doubtful", "error"
 # A session ends 30 s after its last demand, and lives while its demands are answered this often.
 MAX_SESSION_LIFETIME_S, MAX_UNANSWERED_S = 40.0, 15.0
 
@@ -1111,11 +1112,19 @@ class Run:
 
     def check_kept_trust(self):
         """An honest worker with a high reputation stays at the floor, if its account has no ban."""
-        extra_ids = set()
+        extra_ids, spare_ids = set(), set()
         floor = self.history.settings.get("verification.min_audit_rate", 0.05)
         for event in self.events["audits_assigned"]:
             sample_ids = event["sample_ids"]
-            extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
+            queued_count = len(sample_ids) - event.get("spare_count", 0)
+            # The further votes on a disputed spare audit are assigned from the queue.
+            extra_ids.update(
+                key
+                for key in sample_ids[:queued_count]
+                if key not in spare_ids
+                or self.find_verdict_time(key, True, DISPUTING_OUTCOMES) > event["time"]
+            )
+            spare_ids.update(sample_ids[queued_count:])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
         extra_ids -= self.list_contradicted_ids()
         for name, reveals in self.list_trusted_reveals().items():
