@@ -20,6 +20,7 @@ from aiohttp import web
 from rollex.gateway import metrics
 from rollex.gateway.anonymous import AnonymousConnection, AnonymousConnections
 from rollex.gateway.fair_queue import FairQueue, compute_source
+from rollex.gateway.handshake_threads import HandshakeThreads
 from rollex.gateway.tls import TlsConnection
 from rollex.runtime import run_with_restarts
 from rollex.transport.http import DOWNLOAD_KEEPALIVE_TIMEOUT_S, LISTEN_BACKLOG, open_app_runner
@@ -99,9 +100,11 @@ async def serve_with_accept_queue(
             stack.enter_context(listener)
         assert runner.server is not None
         create_protocol: Callable[[], asyncio.BaseProtocol] = runner.server
+        threads = HandshakeThreads()
         if ssl_context is not None:
-            create_protocol = partial(TlsConnection, ssl_context, runner.server)
+            create_protocol = partial(TlsConnection, ssl_context, runner.server, threads=threads)
         queue = ConnectionQueue(listeners, create_protocol)
+        queue.handshake_threads = threads
         queue.anonymous_connections = anonymous_connections
         stack.push_async_callback(queue.close)
         yield int(listeners[0].getsockname()[1])
@@ -122,6 +125,7 @@ class ConnectionQueue:
         self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
         self._queue: FairQueue[_Turn] = FairQueue()
         self.anonymous_connections = AnonymousConnections()
+        self.handshake_threads = HandshakeThreads()
         self._has_queued = asyncio.Event()
         loops: list[Callable[[], Awaitable[None]]] = [
             self._start_handshakes,
@@ -182,7 +186,9 @@ class ConnectionQueue:
         while await self._has_queued.wait():
             interval_s = max(MAX_ACCEPT_INTERVAL_S, turn_cost_s / MAX_FORCED_TIME_SHARE)
             remaining_count = await _wait_for_accept_budget(interval_s)
-            previous_busy_s, busy_s = busy_s, self.anonymous_connections.busy_s
+            await self.handshake_threads.wait_for_free_thread()
+            previous_busy_s = busy_s
+            busy_s = self.anonymous_connections.busy_s + self.handshake_threads.busy_s
             turn_cost_s += _COST_SMOOTHING * ((busy_s - previous_busy_s) / turn_count - turn_cost_s)
             turn_count = min(remaining_count, len(self._queue)) or 1
             while self._queue and remaining_count:

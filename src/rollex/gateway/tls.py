@@ -9,7 +9,11 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import Callable
+from enum import Enum, auto
+from functools import partial
 from typing import Any, cast
+
+from rollex.gateway.handshake_threads import HandshakeThreads
 
 # Bounds the handshake, and the time for which `close` waits for unsent data.
 TLS_TIMEOUT_S = 30.0
@@ -17,19 +21,38 @@ TLS_TIMEOUT_S = 30.0
 _RECORD_BYTES = 16384
 
 
+class _HandshakeState(Enum):
+    NEEDS_DATA = auto()
+    FINISHED = auto()
+    FAILED = auto()
+
+
+def _run_handshake_step(tls: ssl.SSLObject) -> _HandshakeState:
+    try:
+        tls.do_handshake()
+    except ssl.SSLWantReadError:
+        return _HandshakeState.NEEDS_DATA
+    except ssl.SSLError:
+        return _HandshakeState.FAILED
+    return _HandshakeState.FINISHED
+
+
 class TlsConnection(asyncio.Protocol, asyncio.Transport):
     """The protocol of a TCP transport, and the transport of the application's protocol.
 
     `create_protocol` is called after the handshake. The TCP transport does all flow control.
-    With `server_hostname` it is a client.
+    With `server_hostname` it is a client. Without `threads` the handshake runs on the event loop.
     """
 
     __slots__ = (
         "_create_protocol",
+        "_early_data",
         "_has_partial_record",
         "_incoming",
+        "_is_in_step",
         "_outgoing",
         "_protocol",
+        "_threads",
         "_timer",
         "_tls",
         "_transport",
@@ -42,6 +65,7 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
         context: ssl.SSLContext,
         create_protocol: Callable[[], asyncio.BaseProtocol],
         server_hostname: str | None = None,
+        threads: HandshakeThreads | None = None,
     ) -> None:
         self._create_protocol = create_protocol
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -49,6 +73,10 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
         self._has_partial_record = False
+        self._threads = threads
+        # During a step of the handshake, only its thread may use `_tls` and the two BIOs.
+        self._is_in_step = False
+        self._early_data = b""
         # None until the handshake has finished, and after the connection is lost.
         self._protocol: asyncio.Protocol | None = None
 
@@ -59,10 +87,14 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
         self.get_write_buffer_size = self._transport.get_write_buffer_size  # type: ignore[method-assign]
         self._start_timer()
         if not self._tls.server_side:
-            self.data_received(b"")
+            self._start_handshake_step()
 
     def data_received(self, data: bytes) -> None:
         """OpenSSL keeps the part of an incomplete record, so `_incoming` ends up empty."""
+        if self._protocol is None:
+            self._early_data += data
+            self._start_handshake_step()
+            return
         if len(data) > _RECORD_BYTES:
             for start in range(0, len(data), _RECORD_BYTES):
                 self.data_received(data[start : start + _RECORD_BYTES])
@@ -72,11 +104,6 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
             return
         incoming.write(data)
         try:
-            if self._protocol is None:
-                self._tls.do_handshake()
-                self._timer.cancel()
-                self._protocol = cast(asyncio.Protocol, self._create_protocol())
-                self._protocol.connection_made(self)
             while (byte_count := incoming.pending) and not self.is_closing():
                 # `read` allocates this size. A record is longer than its plaintext.
                 plaintext = self._tls.read(
@@ -134,7 +161,9 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
 
     def close(self) -> None:
         """Send close_notify after the buffered data, and do not wait for the client's."""
-        if not self.is_closing():
+        if self._is_in_step:
+            self.abort()
+        elif not self.is_closing():
             with contextlib.suppress(ssl.SSLError):
                 self._tls.unwrap()
             self._flush_records()
@@ -162,6 +191,33 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
 
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
         self._protocol = cast(asyncio.Protocol, protocol)
+
+    def _start_handshake_step(self) -> None:
+        if self._is_in_step or self.is_closing():
+            return
+        self._incoming.write(self._early_data[:_RECORD_BYTES])
+        self._early_data, self._is_in_step = self._early_data[_RECORD_BYTES:], True
+        run_step = partial(_run_handshake_step, self._tls)
+        if self._threads is None:
+            self._finish_handshake_step(run_step())
+        else:
+            self._threads.submit_step(run_step, self._finish_handshake_step)
+
+    def _finish_handshake_step(self, state: _HandshakeState) -> None:
+        self._is_in_step = False
+        if state is _HandshakeState.FINISHED and not self.is_closing():
+            self._timer.cancel()
+            self._protocol = cast(asyncio.Protocol, self._create_protocol())
+            self._protocol.connection_made(self)
+            data, self._early_data = self._early_data, b""
+            self.data_received(data)
+            return
+        # After a failure, the alert tells the client why.
+        self._flush_records()
+        if state is _HandshakeState.FAILED:
+            self.abort()
+        elif self._early_data:
+            self._start_handshake_step()
 
     def _flush_records(self) -> None:
         if self._outgoing.pending and not self.is_closing():

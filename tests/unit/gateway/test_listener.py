@@ -6,13 +6,14 @@ import math
 import select
 import socket
 import sys
+import threading
 import time
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
-from rollex.gateway import anonymous, listener
+from rollex.gateway import anonymous, handshake_threads, listener
 from rollex.protocol.errors import RollexError
 from tests.support.waiting import wait_until
 
@@ -57,6 +58,7 @@ async def server():
     with contextlib.ExitStack() as stack:
         recording = RecordingServer(stack)
         queue = listener.ConnectionQueue([recording.socket], recording.create_protocol)
+        recording.threads = queue.handshake_threads
         yield recording
         await queue.close()
 
@@ -122,6 +124,21 @@ async def test_slow_handshakes_do_not_make_more_accepts_due(server, monkeypatch)
     server.connect_clients(60)
     iteration_count = await run_busy_loop(server, 60, iteration_s=0)
     assert iteration_count / listener.ITERATIONS_PER_ACCEPT > 50
+
+
+async def test_connections_stay_in_the_queue_while_every_thread_is_busy(server):
+    is_released = threading.Event()
+    for _ in range(handshake_threads.THREAD_COUNT):
+        server.threads.submit_step(lambda: is_released.wait(30), lambda _: None)
+    clients = []
+    for _ in range(3):
+        clients += server.connect_clients(1)
+        for _ in range(10 * listener.ITERATIONS_PER_ACCEPT):
+            await asyncio.sleep(0.001)
+    assert not server.accepted_ports
+    is_released.set()
+    await wait_until(lambda: len(server.accepted_ports) == 3)
+    assert server.accepted_ports == list_ports(reversed(clients))
 
 
 async def test_silent_connection_is_accepted_only_after_it_sends_data(server):

@@ -5,6 +5,7 @@ import contextlib
 import os
 import socket
 import ssl
+import threading
 import tracemalloc
 from functools import partial
 
@@ -14,6 +15,7 @@ import uvloop
 from rollex.cluster.config.credentials import Credential, load_certificate
 from rollex.cluster.provisioning.certificates import generate_authority, issue_certificate
 from rollex.gateway import tls
+from rollex.gateway.handshake_threads import HandshakeThreads
 from tests.support.waiting import wait_until
 
 LARGE_BYTE_COUNT = 32 * 2**20
@@ -40,7 +42,8 @@ class EchoProtocol(asyncio.Protocol):
 
 
 class EchoServer:
-    def __init__(self, directory):
+    def __init__(self, directory, has_threads):
+        self.threads = HandshakeThreads() if has_threads else None
         generate_authority(directory)
         issue_certificate(directory, directory, ["127.0.0.1"])
         self.context = load_certificate(
@@ -54,7 +57,9 @@ class EchoServer:
 
     def run_scenario(self, scenario):
         async def run_with_server():
-            factory = partial(tls.TlsConnection, self.context, self._create_protocol)
+            factory = partial(
+                tls.TlsConnection, self.context, self._create_protocol, None, self.threads
+            )
             server = await asyncio.get_running_loop().create_server(factory, "127.0.0.1", 0)
             self._address = server.sockets[0].getsockname()
             with contextlib.closing(server), self._stack:
@@ -66,14 +71,18 @@ class EchoServer:
     def connect_tcp(self):
         return self._stack.enter_context(socket.create_connection(self._address, timeout=30))
 
-    async def connect_tls(self):
+    async def start_handshake(self):
         client = await asyncio.to_thread(
             self.client_context.wrap_socket,
             self.connect_tcp(),
             server_hostname="127.0.0.1",
             suppress_ragged_eofs=False,
         )
-        self._stack.enter_context(client).sendall(b"ping")
+        return self._stack.enter_context(client)
+
+    async def connect_tls(self):
+        client = await self.start_handshake()
+        client.sendall(b"ping")
         assert await read_bytes(client, 4) == b"ping"
         return client, self.protocols[-1]
 
@@ -82,9 +91,9 @@ class EchoServer:
         return self.protocols[-1]
 
 
-@pytest.fixture
-def server(tmp_path):
-    return EchoServer(tmp_path)
+@pytest.fixture(params=[False, True], ids=["on_loop", "in_threads"])
+def server(tmp_path, request):
+    return EchoServer(tmp_path, request.param)
 
 
 async def read_bytes(client, byte_count=-1):
@@ -166,6 +175,40 @@ def test_timeout_ends_a_half_closed_connection_with_unsent_data(server, monkeypa
         await wait_until(lambda: "lost" in protocol.events)
 
     server.run_scenario(shut_down_client)
+
+
+@pytest.mark.parametrize("has_client_left", [False, True])
+def test_event_loop_runs_during_a_handshake_step(tmp_path, monkeypatch, has_client_left):
+    """The step that reads the client's Finished is blocked, and more data or an EOF follows."""
+    server, run_step = EchoServer(tmp_path, has_threads=True), tls._run_handshake_step
+    is_blocked, is_released = threading.Event(), threading.Event()
+
+    def run_blocked_step(connection):
+        state = run_step(connection)
+        if state is tls._HandshakeState.FINISHED:
+            is_blocked.set()
+            assert is_released.wait(30)
+        return state
+
+    async def send_during_step():
+        other_client, _ = await server.connect_tls()
+        monkeypatch.setattr(tls, "_run_handshake_step", run_blocked_step)
+        client = await server.start_handshake()
+        await wait_until(is_blocked.is_set)
+        data = os.urandom(40_000)
+        client.shutdown(socket.SHUT_WR) if has_client_left else client.sendall(data)
+        other_client.sendall(b"ping")
+        assert await read_bytes(other_client, 4) == b"ping"
+        if has_client_left:
+            assert await read_bytes(client) == b""
+        is_released.set()
+        if has_client_left:
+            await wait_until(lambda: not server.threads._step_count)
+            assert len(server.protocols) == 1
+        else:
+            assert await read_bytes(client, len(data)) == data
+
+    server.run_scenario(send_during_step)
 
 
 def test_connection_has_no_read_buffer_of_its_own(server):
