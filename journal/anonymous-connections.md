@@ -29,4 +29,5 @@ They now carry a token that is derived from the gateways' key.
 **Limits.** A client behind the same address as honest workers delays their handshakes, and so does one with hundreds of addresses: with 500, a slow handshake took 21 s instead of 4,
 and `rollex doctor` timed out. Beyond 4,096 waiting connections, a handshake may be dropped and is repeated. A volunteer with a valid token is limited by its download and message budgets, not by this queue.
 
-**Tests.** tests/integration/gateway/test_anonymous_connections.py withholds the turns, so it assumes no speed. With `RUN_OVERLOAD_TEST=1`, test_gateway_overload.py runs the floods.
+**Tests.** tests/integration/gateway/test_anonymous_connections.py withholds the turns, so it assumes no speed. With `RUN_OVERLOAD_TEST=1`, test_gateway_overload.py runs the floods. The flood of pings detects a missing limit only on slow cores.
+So the first file also sends pings before `hello`: with the limit removed at the upgrade, its four cases got 74 to 80 pongs, where at most 8 or 40 are allowed.

@@ -32,6 +32,8 @@ of all messages, so withholding leases removes little load. Later, retries of ex
 It admits no more than that limit, which grows by up to half in every 5 s with a lag under 0.06 s. Workers of 0.5.0 already honour both refusals. Connections share the last eight decoded pages.
 With a minimum of 128 workers, no limit between overloads and no shared pages, the last two intervals had 2 and 0.
 
+Since 0.7.0, a lag under 1 s must last for 20 s; see [gateway-overload.md](gateway-overload.md#shedding-that-sustained-itself).
+
 | Share of the CPU time | Acknowledgements a second with the fix |
 |---|---|
 | 55% | 138, 82, 100, 89, 78, 80, 68, 76, 68 |

@@ -127,3 +127,39 @@ I infer pings: a worker pings when a reply is 0.2 s late. In the runs with fault
 the overload lasted for over a minute. So the driver plans one process per 1,500 workers again. That many processes have not been run at this size with 0.7.0.
 
 Not tried: fewer reservations, which cause two demands per sample; one session-wide notice in place of pings while the ledger is slow; and shedding only when other gateways have room.
+
+## The burst, the frame path and huge pages
+
+`cpu-cost.toml` with 5,000 workers and two gateways of one process, each with one variant, on five cores of a 32-core Xeon machine at a load average of 40 to 60.
+The figures are cores over two steps, with X25519 for the initial connections. The gateways' shares of the workers differ by up to 7%, so the gain is per socket read. Each row is one run.
+
+| Change | Without | With | Gain |
+|---|---|---|---|
+| The heap in huge pages, with a prototype that used a thread | 0.482 | 0.429 | 9.5% |
+| A response of up to 1 KiB is one write, not seven, and starts no task; the first burst of a run that was disturbed later | 0.64 | 0.585 | 9% of the burst, and a quarter of all writes |
+| Fewer layers per frame, a reply in the callback of its request, and TLS reads that allocate only the record's size | 0.454 | 0.451, with 7% more workers | 3% |
+| Empty waiting lists have no timer | | | 60 wake-ups a second; not measured alone |
+| **All**, at b7fe395b against a8d11415 | 0.482 | **0.389** | **18%**: 1,650 to 1,350 µs a sample |
+| All, in the 9 s after a publication | 0.69 | 0.53 | |
+
+Resident memory stayed at 357 MB. The second row helps only where a grant is that small: in workloads, which scale the weights down, and with tiny models.
+
+- **Wrong guess: the burst is system calls.** Removing a quarter of all writes left most of it. The kernel is 9% of the process and the interpreter 51 to 58%.
+- **Wrong guess: the burst is reservations.** Demands rise only from 590 to 790 a second. Between publications, a demand with reservations replaces a heartbeat that was due anyway.
+
+### What stands in the way of 700 µs
+
+`cProfile` of 12 s of the burst and 12 s between bursts, before huge pages, scaled to 1,350 µs. Time inside uvloop is included in proportion, so the parts are rough.
+
+| Part | µs a sample | Why it stays |
+|---|---|---|
+| Four messages from the worker and four to it: TLS, frames and system calls | 300 | The protocol: a commit precedes its reveal, and seeds follow their reservation |
+| Puts to three stores and ledger commands, 55 a second each | 230 | Longer intervals add directly to the acknowledgement's latency |
+| Two demands, with the derivation of seeds | 160 | |
+| The commit and the reveal; the signature is 70 to 100 of this | 220 | Every signature is checked |
+| Timers, collections and the rest | 160 | |
+| The burst: one HTTP response to a grant per worker and step | 150 | Mostly aiohttp's handling of a request. At real sizes, encrypting the grant's megabytes costs far more, so I built no second HTTP path |
+| The burst: announcements, the tracker and more demands | 130 | |
+
+Between bursts a sample takes about 600 function calls. The largest entry, a socket write, has 8%, and the signature 6%. Small functions take about three times as long as in a loop:
+`disclose_keys` takes 10 µs. Batching by a poll interval gained only 10% (see above). So 700 needs fewer messages per sample, or a frame path that is not interpreted.

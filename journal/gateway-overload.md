@@ -154,3 +154,30 @@ before it admits the other 1,500 workers.
 - Recovery from a gateway's death in `beacon-faults` took 0.1, 1.3 and 2.9 s on three seeds, against at most 0.5 s for any fault in three
   of 0.2.0's four runs. The limit is 3 s. I suspect admission: on a shared machine the loop may rarely pass the 0.3 ms test for being idle.
   That was a small part of it; [gateway-recovery.md](gateway-recovery.md) has the cause and the present rules.
+
+## Shedding that sustained itself
+
+With 40,000 workers, 0.7.0's processes shed workers after a publication and stayed overloaded for over a minute.
+
+**Reproduction.** `cpu-cost.toml` with 5,000 protocol-only workers for 180 s, and two gateways of one process that share one core. They need 0.7 cores, and 1.3 after a publication.
+One is killed from 62 to 72 s. Handshakes use P-384, as these machines prefer, which takes 5 to 7 ms. One run each, at a load average of about 60 on 32 cores.
+
+| Variant | Workers connected at the end | Disconnections; the kill causes about 2,500 | Samples/s, of 580 offered | Ready to acknowledgement, p99 | Times that workers were shed |
+|---|---|---|---|---|---|
+| a8d11415; void, with a scheduling delay of 54 ms | 1,456 and falling | 7,710 | 471 | 67 s | 8 |
+| The two rules below, and the CPU savings except huge pages | All | 2,532 | 524 | 12 s | 0 |
+| Also huge pages, and six handshake threads on the same core | All | 2,496 | 530 | 15 s | 0 |
+
+I did not run the two rules separately.
+
+1. **Handshakes counted as overload.** A slow loop accepted one connection per 20 ms, in batches of up to 8. Those handshakes lengthened the iteration, which made more accepts due.
+   With 1,450 workers left, both processes still used the whole core for about 90 handshakes a second, nearly all of workers that they then refused. The resulting lag of 50 to 140 ms
+   lowered the limit or kept it from rising. The interval is now at least 20 times a handshake's measured duration, so forced accepts take at most 5%. Others still take the idle time.
+2. **A burst counted as overload.** The first publication, before any fault, made one process shed 587 workers for a lag of 140 ms that was ending anyway. A move costs two handshakes, an
+   attachment and about ten links, which is 10 to 12 ms, or as much as serving that worker for a minute. A lag under 1 s must now last for 20 s.
+
+**Cost.** A process with a lasting lag between 0.1 and 1 s sheds 15 s later, and then every 20 s instead of every 5.
+
+**What is left.** Protocol-only workers do not return to a restarted gateway, so the survivor kept 3,700 workers on half a core. For 10 to 15 s after each publication it lagged by 130 to 220 ms and acknowledged about 200 samples a
+second, and then caught up. The acknowledgement p99 was 6 to 9 s. By my count a write and its command take about eight iterations of the loop, and eight writes of 512 KiB are in flight, which gives that rate.
+Not tried: more writes in flight, which slow links to the stores forbid; and pausing grants while the loop lags, which risks the stale weights of bug-097.

@@ -110,3 +110,35 @@ machines had no long tail. All runs were again void for the fleet's scheduling d
 | Capacity lost to lost leases | 0.19 to 0.63%, mean 0.42% | 0.39 to 0.84%, mean 0.59% |
 
 The last row is presumably the cost of reconnecting later to a gateway that cannot admit everyone.
+
+## Recovery with TLS
+
+Two runs of 0.7.0 with 3,000 TLS workers on a busy machine had recovered in 8 s, against 5, with an acknowledgement p99 near 1 s. `cpu-cost.toml` with two gateways of one process, one of which is killed,
+reproduces both. Everything shared five cores, at a load average of 55 to 70 on 32.
+
+| Handshakes | Recovery (s) | Peak handshakes a second | Ready to acknowledgement, p99 (s) |
+|---|---|---|---|
+| P-384 on the event loop | 6.7, 7.8 | 93, 82 | 9.8, 11.5 |
+| X25519 on the event loop | 0 | 152, which was all that arrived | 0.8 |
+| P-384 in two threads | 5.6, 7.8 | 104, 98 | 5.0, 9.8 |
+| P-384 in six threads | 0.5, 7.5 | 117, 93 | 2.9, 8.3 |
+
+**The recovery is the key exchange.** Workers arrive at 150 a second, and the survivor admitted under 100, with 600 in its queue. OpenSSL releases the GIL for a handshake, so handshakes now run in threads.
+The table does not show that they help: the fleet pays as much for each handshake, on the same five cores. So I measured the listener alone, beside a load of half a core, with a client that replays one ClientHello. Three alternating runs:
+
+| Threads | Handshakes a second | The load's delay, p99 (ms) |
+|---|---|---|
+| None | 86, 83, 87 | 12 |
+| **2** | 224, 233, 249 | 3.4 |
+| 6 | 292, 284, 317 | 7.5 |
+
+Two are enough for that arrival rate, and bound what a flood can take. A connection stays in the fair queue until a thread is free, and the threads' time counts toward the
+[limit on forced accepts](gateway-overload.md#shedding-that-sustained-itself). Recovery within 5 s with P-384 is therefore expected on a gateway with spare cores, but these runs have not shown it.
+
+**The p99 is not the failover.** In the four runs whose histories I examined, the acknowledgements over 0.5 s came in stalls of 1 to 6 s at unrelated times, also before the kill and with X25519. The learner's seals, which pass no gateway, took 100 to 400 ms
+in them instead of 7. At one reading, some task on the machine was waiting for the disk 22% of the time, so I attribute them to the shared disk. The one run without such a stall had a p99 of 71 ms.
+
+## `beacon-faults` on too few cores
+
+Its p99 of 61 ms, against 50, needs 16 quiet cores to reproduce. On five, with protocol-only workers where the workload allows them, one run was void and had a p99 of 1.1 s. 90% of its acknowledgements over 50 ms came within 13 s of a
+publication. Of the gateways' event-loop stalls over 15 ms, 92% of the time was in those in which the process was not computing throughout, so it was waiting for a core. That says nothing about the 61 ms.
