@@ -21,7 +21,7 @@ acknowledged samples unread. A model tester that wrote no product code extended 
 | training.md | Baselines and advantages | R19, R20 |
 | threat-model.md | Every drawn sample is re-executed; an undecided audit has waiting samples re-executed | V5, V8, V10, V17, `lost_trust` |
 
-No history checks the bound on forgeries, which is an expectation, nor disk reservations, idempotency keys or `--from-survivor`.
+No history checks the bound on forgeries, which is an expectation, nor disk reservations or idempotency keys.
 
 ## Review of the authors' changes to the check
 
@@ -107,3 +107,68 @@ Other observations:
 - No gateway announced an older version on a reconnection, although the protocol allows it. So only mutations have tested P3a against such a gateway.
 - The "no payload" errors of two histories were traced. In one, all 159 were for samples that no read found, and those examined came from a verifier
   that had outlived a restore. In the other, all 395 came after other hosts had ended the check, and the sample had expired.
+
+## Before the release
+
+A second model tester, which wrote no product code either, compared the documents with the check again, and reviewed the last speed changes.
+
+### What the check lacked
+
+| Promise or fault | Gap | Now |
+|---|---|---|
+| A restore with every gateway stopped, which is the documented procedure | Since f997c818, `gateway-0-0` survived every restore | `restore` draws each gateway again. `restore_without_gateways` and `restore_with_live_gateway` force either case |
+| Reconnections every 10 to 60 s | Since f997c818, racing workers and those with long connections replaced 28% of such workers | They are additional to `--workers` |
+| P1a: a consumed sample's payload is readable until a checkpoint includes it | Only a replay read those, although bundles share them with released payloads | Every read of records does |
+| Replacing a ledger machine restarts no other process | No history changed an address | The fault `replace_machine` |
+| An abandoned cell never acknowledges again, and its bans are repeated | None abandoned a cell | `abandon_cell` |
+| `ledger recover --from-survivor` | Every restore used an ordinary backup | `restore_from_survivor` |
+
+Of 105 planted violations, two of them new, 103 were detected in seed 9213, and two did not apply to its history. Seeds 9202 and 9217 missed none either.
+
+### Faults in the product
+
+| Combination | Wrong answer | Found by | Fix |
+|---|---|---|---|
+| `cell abandon` and `ban report` | The latest checkpoint was called clean, although it had the machine's samples from the lost cell | T16 in seed 9206 | 677e9952 |
+| `cell abandon` and imported reputation | The other machines of a forger's account enrolled again with the trust that its ban had cost them | V8 and V3 in seed 9206 | 45f34337 |
+| `--from-survivor`, two cells and `ban report` | Version 0 of the next run was called clean, although it had samples that the survivor had missed | By hand, as another case of lost records | 6a9519d4 |
+
+None violated P1, P2, P3 or P5. The second broke a statement under P4's limits, but trained on no sample of a banned worker.
+
+These trials by hand found nothing:
+
+- `--drop-samples` with two ranks, deferred external checkpoints, a killed leader and four killed trainers, and then a restore of the `--skip-cell` backup. All 34 replayed steps had exactly cell 0's samples.
+- Abandoning the middle one of three cells, followed by an export, a backup, a restore and `run new`.
+- Three shipped workers with the built-in model and an audit of every sample, under 39 pauses and kills, at 48e3fa44: 33,713 samples were re-executed, 136 samples had switched versions, and nobody was banned.
+- 1,500 TLS streams in random fragments through the gateway's new read path, and again with its handshake threads.
+
+### Histories
+
+Most shared four cores with a second one. Seeds 9202, 9213 and 9217 are the small histories for the planted violations. Seeds 9202 to 9206 ran that source with the check's changes in progress.
+
+| Source | Seed | Cells, profile | Changes of run | Acknowledged; per second | Faults; power losses | Reports |
+|---|---|---|---|---|---|---|
+| a8d11415 | 9201 | 2, `inexact` | `restore`, `from_version` | 140,612; 303 | 38; 3 | None |
+| a8d11415 | 9202 | 1, `replay` | `restore_without_gateways` | 3,167; 42 | 5; 0 | None |
+| a8d11415 | 9203 | 2, `inexact` | `restore_from_survivor`, `abandon_cell` | 29,906; 123 | 12; 0 | 1 L24 (g) |
+| 9cecf590 | 9204 | 2, `inexact` | `abandon_cell`, `restore` | Not checked | | The harness failed (g) |
+| 9cecf590 | 9205 | 1, `episodes`, deferred checkpoints | `restore_without_gateways`, `from_version`, `restore_from_survivor` | 178,679; 385 | 40; 0 | None |
+| 9cecf590 | 9206 | 2, `inexact` | `abandon_cell`, `restore` | 28,869; 157 | 14; 0 | **1 T16, 9 V8, 59 V3**; 260 C7, 1 O13 (h) |
+| 64a36df8 | 9207 | 3, `replay`, deferred external checkpoints | `abandon_cell`, `from_version`, `restore_with_live_gateway` | 54,175; 153 | 19; 2 | None |
+| 64a36df8 | 9208 | 1, `retention`, inexact replay | `restore_from_survivor`, `end_then_from_version` | 76,753; 221 | 23; 3 | None |
+| af388ed9 (i) | 9209 | 2, `replay` | `restore_from_survivor`, `abandon_cell` | 134,339; 289 | 38; 0 | 1 O13, 8 `lost_trust` (h) |
+| 2f0556bc | 9210 | 2, `episodes`, volunteer checks, inexact replay | `abandon_cell`, `from_version` | 95,100; 232 | 35; 6 | None |
+| 2f0556bc | 9211 | 1, `disk_limit`, deferred checkpoints | `restore_with_live_gateway`, `new_run` | 108,717; 273 | 36; 2 | None |
+| 8e77368d | 9212 | 2, `context`, `problem_set`, deferred checkpoints | `add_cell`, `restore_from_survivor`, `end_then_from_version` | 156,922; 366 | 22; 1 | None |
+| 8e77368d | 9213 | 1, `replay` | `restore`, `from_version` | 4,309; 49 | 6; 0 | None |
+| 6a9519d4 | 9214 | 2, `episodes` | `restore_without_gateways`, `new_run` | 113,697; 236 | 44; 0 | 1 `lost_trust` (j) |
+| 6a9519d4 | 9215 | 1, `replay` | `restore_with_live_gateway`, `from_version` | 121,635; 260 | 44; 5 | None |
+| 122fdc78 | 9216 | 2, `inexact` | `restore_with_live_gateway`, `abandon_cell` | 158,811; 349 | 39; 1 | None |
+| df73988c | 9217 | 1, `replay` | `restore`, `from_version` | 3,978; 50 | 5; 0 | None |
+
+- (g) The harness first omitted `--yes`, and then read the run's secret under the abandoned cell's index.
+- (h) The reports in bold are the faults above, and that history still shows them. The others were of documented behavior: moved accounts return to cell 0, a ban report counts
+  a cell's samples until it is abandoned, and since 45f34337 its accounts lose their reputation. The predicates were corrected, and the same histories checked again.
+- (i) A copy of the source with lower thresholds, so that a small cluster takes the paths of a large one: leaders copied a follower's snapshot (161 times in seed 9209), and 16 unconsumed samples counted as a burst of seals.
+- (j) A faulty verifier disputed four spare audits of a trusted worker, and the check took their further votes for audits above its rate. Its other samples were audited only at the floor or when withheld.
+  df73988c excuses those votes alone; the same history then has no report, and the planted losses of trust are still detected.
