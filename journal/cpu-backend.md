@@ -38,6 +38,7 @@ The second packs a panel of 32 weight rows in scratch memory, and broadcasts act
 
 Packed panels won, because workers and verifiers run batches and attention uses the same inner loop. **They lose 10 to 35% at up to 4 rows**, or 8 with VNNI, and 58% at
 one row of a 1.5B shape on AVX2 (51 against 80). A tiled file would recover that, but gained at most 11% at 32 rows or more in any run (AMX was not tried with one), so the file stays row-major.
+Up to 4 rows now [skip the packing](#batches-of-one-to-four).
 
 **AVX2 has no exact byte product.** `vpmaddubsw` saturates, and the usual remedy, `vpsignb`, makes four instructions per 32 products. With the weights plus 128 as the unsigned operand,
 a pair saturates only if its two activations sum to more than 128 in magnitude. After the Hadamard transform that should hold for about 1% of pairs. Moving them to a list per row leaves three
@@ -57,6 +58,45 @@ norms of a group's weights and activations multiply to less than 2^15, and excep
 I had expected 12 to 20%. By my count, checking the weights' norms alone would cost 9% of the products at 32 rows, so it was dropped. Processors with one integer multiplier, such as Zen 2, might gain more.
 **So AVX2 cannot reach 6 times 0.6.0 here.** Its peak is only twice that of float32, and the products ran at 35 billion per second on one thread, and 46 at best, against a measured peak of 47 to 53.
 They are about three quarters of a decoding step. Through the worker, the roofline itself is 4.9 times 0.6.0.
+
+## Batches of one to four
+
+SmolLM2-360M read its weights at 15 to 16 GB/s with one sequence, on 2 cores whose bandwidth is 22.5. The products were 97% of the step. A panel is packed before it is used, and a task's first panel is not prefetched.
+
+Up to 4 rows now take dot products along the weights' rows, as the first version did. A task's columns are divided into four streams, each read in order and prefetched 1 KiB ahead. Without VNNI it uses `vpsignb`,
+since the fourth instruction costs nothing when memory is the limit. Whole steps at position 150 on 2 threads, before and after, alternating in one process, with a distance of 2 KiB:
+
+| Instruction set | 360M, 1 row | 360M, 4 rows | 1.5B shape, 1 row | 1.5B shape, 4 rows |
+|---|---|---|---|---|
+| `amx` | 23.0; 17.7 | 24.7; 20.2 | 95; 69 | 98; 76 |
+| `avx512-vnni` | 21.8; 16.9 | 26.7; 21.8 | 92; 66 | 98; 79 |
+| `avx-vnni` | 25.0; 17.5 | 31.1; 24.4 | 107; 70 | 128; 86 |
+| `avx2` | 24.6; 18.9 | 32.2; 25.1 | 116; 79 | 151; 98 |
+
+One row is now at 78 to 96% of the measured bandwidth. With 135M, `ssse3` went from 13.6 to 8.6 at one row, but **from 23.4 to 25.5 at four**; `portable` gained 14 to 21%. Compiling takes up to 0.3 s longer, and 0.65 s for `portable`.
+The probe has a step for each row count, since each is separate machine code. `neon-dotprod` gave the fixed digests under QEMU again, and was not timed.
+
+| Variant | Result | Kept |
+|---|---|---|
+| A distance of 512 B, 1 KiB or 4 KiB | 1 KiB was fastest in 7 of 8 cases, by up to 7% | 1 KiB |
+| The same code up to 8 rows | At 8 rows: 1.5B took 92, not 109, with `avx512-vnni`, but 187, not 152, with `avx-vnni`; 135M took 22.7, not 19.2, with `avx2`. At 5 rows, 1.5B gained 4 to 28% | No. The limit would depend on the depth and the register count, and compiling takes 0.5 s more |
+
+Through the worker, on one core with the servers on another, SmolLM2-360M at a batch of one generated these tokens per second, in alternating runs:
+
+| | Before | After |
+|---|---|---|
+| `amx` | 22.4, 20.9, 20.8 | 26.9, 29.7, 29.1 |
+| `avx2` | 16.6, 17.2, 14.8 | 20.7, 20.9, 19.4 |
+
+A further `avx2` pair, 15.0 and 14.9, and a first run of 32 sequences, 106, are void: a test suite was seen on both cores just after that pair.
+
+## Very long prompts
+
+With 7,800-token prompts, the same worker generated 3.0 tokens/s at a batch of one, and its backend's step times add up to 3.0 as well. So nothing outside the kernels grows with the prompt.
+Attention is linear in the position: on one thread, 256 rows took 37, 401, 748 and 1,486 at positions 0, 1,900, 3,800 and 7,500, beside 240 to 330 for the products.
+
+That is about 100 ns for each query and page. By my count the specification needs about 160 vector instructions for that, or 30 ns on a core that has no busy sibling, so there may be a factor of 2 to 3 left. It was not attempted.
+Decoding has one attention task for each sequence and key-value head, so a single long sequence uses at most 2 to 8 threads there. Two cores could not show what that costs.
 
 ## AMX
 
