@@ -11,8 +11,9 @@ from rollex.weights.swarm.pieces import HORIZON_VERSION_COUNT, Catalog
 _MIN_SOURCE_COUNT, _MAX_USUAL_SOURCE_COUNT = 3, 12
 # In a small mesh, members get more sources, up to this many links in all.
 _SMALL_MESH_LINK_COUNT = 400
-# The share of the offered rates that a mesh can turn into whole files.
-_USABLE_SHARE = 0.85
+# The share of an offered rate that a mesh can turn into whole files. An uploader on standby has
+# fewer pieces to offer, and must first download each.
+_USABLE_SHARE, _STANDBY_USABLE_SHARE = 0.97, 0.75
 # With scarce bandwidth, a source gets about this many receivers that are worth its bytes.
 _RECEIVERS_PER_SOURCE = 12
 # The sources of a worker that is not: one that uploads still forwards pieces.
@@ -67,15 +68,26 @@ def find_standby_members(
     members: Collection[Member], catalog: Catalog, operator_bytes_per_s: float
 ) -> set[Member]:
     """Return the members that the supply cannot keep fresh if it serves all in order of rank."""
+    estimate = _find_unserved_members(members, catalog, operator_bytes_per_s, set())
+    return estimate and _find_unserved_members(members, catalog, operator_bytes_per_s, estimate)
+
+
+def _find_unserved_members(
+    members: Collection[Member],
+    catalog: Catalog,
+    operator_bytes_per_s: float,
+    stale_members: set[Member],
+) -> set[Member]:
     if (newest := catalog.newest_delta) is None:
         return set()
     # By the reach of the sources. The operator has an open port.
     supplies = dict.fromkeys(Reach, 0.0)
-    horizon_s = _USABLE_SHARE * catalog.step_s * HORIZON_VERSION_COUNT
-    supplies[Reach.OPEN_PORT] = operator_bytes_per_s * horizon_s
+    horizon_s = catalog.step_s * HORIZON_VERSION_COUNT
+    supplies[Reach.OPEN_PORT] = _USABLE_SHARE * operator_bytes_per_s * horizon_s
     for member in members:
         if member.upload_bytes_per_s:
-            supplies[member.reach] += member.upload_bytes_per_s * horizon_s
+            share = _STANDBY_USABLE_SHARE if member in stale_members else _USABLE_SHARE
+            supplies[member.reach] += share * member.upload_bytes_per_s * horizon_s
     costs = {
         member: catalog.get_cost(member.index_digest or b"")
         or catalog.get_cost(newest.file.index_digest)
