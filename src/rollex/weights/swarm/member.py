@@ -13,6 +13,8 @@ _MAX_REPORTED_SLOT_COUNT = 16
 _REPORTED_UPLOAD_VALUE = 0.1
 # A stale worker uploads too, for a download of about this share. Fresh weights save only that.
 _FORWARDING_COST_SHARE = 1 / 3
+# Uploads beyond one copy count this much more: with fresh weights, a fast uplink can serve anyone.
+_SURPLUS_SHARE = 1.5
 # A router is taken to prevent hole punching after this many failures, and more for each success.
 _PUNCH_FAILURES_PER_SUCCESS = 3
 # An offered rate counts for at most this many times the median one.
@@ -92,7 +94,9 @@ class Member:
         reported_value = _VALUE_PER_REPORTED_SLOT * self.reported_slot_count
         if self.receivers:
             reported_value += _REPORTED_UPLOAD_VALUE
-        return max(self.token_value + _FORWARDING_COST_SHARE * self.upload_value, reported_value)
+        upload_value = _FORWARDING_COST_SHARE * self.upload_value
+        upload_value += _SURPLUS_SHARE * max(0.0, self.upload_value - 1)
+        return max(self.token_value + upload_value, reported_value)
 
     @property
     def link_value(self) -> float:
