@@ -73,12 +73,12 @@ since the fourth instruction costs nothing when memory is the limit. Whole steps
 | `avx-vnni` | 25.0; 17.5 | 31.1; 24.4 | 107; 70 | 128; 86 |
 | `avx2` | 24.6; 18.9 | 32.2; 25.1 | 116; 79 | 151; 98 |
 
-One row is now at 78 to 96% of the measured bandwidth. With 135M, `ssse3` went from 13.6 to 8.6 at one row, but **from 23.4 to 25.5 at four**; `portable` gained 14 to 21%. Compiling takes up to 0.3 s longer, and 0.65 s for `portable`.
+One row is now at 78 to 96% of the measured bandwidth. With 135M, `ssse3` went from 13.6 to 8.6 at one row, but **from 23.4 to 25.5 at four**; `portable` gained 14 to 21%. Compiling typically takes 0.2 s longer, and 0.65 s for `portable`.
 The probe has a step for each row count, since each is separate machine code. `neon-dotprod` gave the fixed digests under QEMU again, and was not timed.
 
 | Variant | Result | Kept |
 |---|---|---|
-| A distance of 512 B, 1 KiB or 4 KiB | 1 KiB was fastest in 7 of 8 cases, by up to 7% | 1 KiB |
+| A distance of 512 B, 1 KiB or 4 KiB | 1 KiB was fastest in 6 of 8 cases, by up to 7% | 1 KiB |
 | The same code up to 8 rows | At 8 rows: 1.5B took 92, not 109, with `avx512-vnni`, but 187, not 152, with `avx-vnni`; 135M took 22.7, not 19.2, with `avx2`. At 5 rows, 1.5B gained 4 to 28% | No. The limit would depend on the depth and the register count, and compiling takes 0.5 s more |
 
 Through the worker, on one core with the servers on another, SmolLM2-360M at a batch of one generated these tokens per second, in alternating runs:
