@@ -185,6 +185,5 @@ class LedgerClient:
         is_command = isinstance(message, Command)
         responder = _Responder(self._cluster, replica, body if is_command else None, mailbox)
         wait_ms = wait * self._world.ms_per_tick
-        reveal_count, is_intake = count_reveals(message), isinstance(message, Intake)
-        call = Call(responder, not is_command, body, wait_ms, True, reveal_count, is_intake)
+        call = Call(responder, not is_command, body, wait_ms, True, count_reveals(message))
         replica.run_event(replica.core.handle_call, call)

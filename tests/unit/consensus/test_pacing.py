@@ -1,6 +1,5 @@
 """The order in which a leader proposes commands and ticks."""
 
-from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
 
@@ -14,7 +13,6 @@ from rollex.consensus.messages import AppendReply
 from rollex.ledger.client.replica_protocol import NOT_LEADER
 from rollex.ledger.replica.calls import Call
 from rollex.ledger.replica.core import ReplicaCore
-from rollex.ledger.replica.requests import MAX_INTAKE_BACKLOG_BYTES, MAX_INTAKE_DELAY_MS
 from rollex.protocol.envelopes import decode_log_command
 
 
@@ -72,46 +70,3 @@ def test_snapshots_wait_only_for_a_follower_that_is_receiving_the_current_one():
     assert leader.is_sending_snapshot
     leader.followers[1].handle_reply(AppendReply(1, state.term, 1, True, 0, 100, 100, None, 0, 0))
     assert not leader.is_sending_snapshot
-
-
-def create_busy_leader():
-    core = create_leader()
-    core.node.leader.propose(bytes(MAX_INTAKE_BACKLOG_BYTES))
-    state = core.node.state
-    state.commit_index = state.log.last_index
-    return core
-
-
-def create_intake(command=b"intake", on_reply=None):
-    return replace(create_call(command, on_reply=on_reply), is_intake=True)
-
-
-def test_intake_waits_in_order_for_a_busy_applier_and_a_seal_passes_it():
-    core = create_busy_leader()
-    for call in (create_intake(b"first"), create_intake(b"second"), create_call(b"seal")):
-        core.handle_call(call)
-    core.advance_time(1)
-    assert list_commands(core)[1:] == [b"seal"]
-
-    core.jobs.applied_index = core.node.state.commit_index
-    core.advance_time(10)
-    assert list_commands(core)[1:] == [b"seal", b"first", b"second"]
-
-
-def test_intake_is_proposed_before_its_receipts_expire():
-    core = create_busy_leader()
-    core.handle_call(create_intake())
-    for now_ms in range(0, MAX_INTAKE_DELAY_MS + 1, 100):
-        assert b"intake" not in list_commands(core)
-        core.node.state.now_ms = now_ms
-        core._propose_commands()
-    assert b"intake" in list_commands(core)
-
-
-def test_waiting_intake_is_redirected_when_the_term_ends():
-    core, replies = create_busy_leader(), []
-    core.handle_call(create_intake(on_reply=replies.append))
-    core.advance_time(1)
-    core.node.leader = None
-    core.advance_time(2)
-    assert replies == [NOT_LEADER]

@@ -25,7 +25,6 @@ class Call:
     # Whether to run it after `wait_ms` even if it is not ready.
     is_final: bool
     reveal_count: int
-    is_intake: bool = False
 
 
 def count_reveals(message: object) -> int:

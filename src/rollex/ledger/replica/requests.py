@@ -7,25 +7,17 @@ from rollex.consensus.state import State
 from rollex.ledger.client.replica_protocol import NOT_LEADER, NOT_READY, OVERLOADED
 from rollex.ledger.replica.calls import Call
 from rollex.ledger.replica.jobs import JobQueue
-from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS
 
 MAX_LONG_POLL_COUNT = 4096
 MAX_QUEUED_COUNT = 65_536
 MAX_QUEUED_BYTES = 64 * 2**20
-# About 20 ms of the applier's time, which covers a commit. Intake waits while it has more.
-MAX_INTAKE_BACKLOG_BYTES = 64 * 2**10
-# In one batch for an idle applier, so that a slow fsync or link does not limit intake.
-MAX_INTAKE_BATCH_BYTES = 256 * 2**10
-# Receipts expire by the time of their entry.
-MAX_INTAKE_DELAY_MS = SAMPLE_RECEIPT_LIFETIME_MS // 2
 
 
 class LeaderRequests:
     """A long poll is watched until it is ready. Then a command is proposed, or a query confirmed.
 
-    Commands are proposed in order of arrival, except that gateways' intake waits here for a busy
-    applier. The claims, seals and verdicts that free capacity then pass it. A rank has one seal in
-    flight, so their latency limits its rate (journal/time-breakdown-registry.md).
+    Commands are proposed in order of arrival. Each client has few in flight, so no load of
+    acknowledgements can starve the seals and verdicts that free capacity.
     """
 
     def __init__(self, leader: Leader, state: State, jobs: JobQueue) -> None:
@@ -35,8 +27,6 @@ class LeaderRequests:
         # By watch ID, each with the time at which it expires.
         self._long_polls: dict[int, tuple[Call, int]] = {}
         self._commands: deque[Call] = deque()
-        # Each with the time at which it is proposed whatever the backlog.
-        self._intake_calls: deque[tuple[Call, int]] = deque()
         self.queued_bytes = 0
         # By log index. The entry is that call's command, because a leader never replaces entries.
         self.proposed_calls: dict[int, Call] = {}
@@ -67,8 +57,6 @@ class LeaderRequests:
     def propose_commands(self) -> list[Call]:
         """Return the calls that were proposed."""
         calls = []
-        if self.leader.can_propose:
-            self._release_intake()
         while self.leader.can_propose and self._commands:
             calls.append(call := self._commands.popleft())
             self.queued_bytes -= len(call.encoded_message)
@@ -84,20 +72,10 @@ class LeaderRequests:
         for call in (
             *map(self._end_long_poll, list(self._long_polls)),
             *self._commands,
-            *[call for call, _ in self._intake_calls],
             *[call for _, call in self._reads],
             *self.proposed_calls.values(),
         ):
             call.responder.reply(NOT_LEADER)
-
-    def _release_intake(self) -> None:
-        calls, backlog_bytes = self._intake_calls, self._jobs.backlog_bytes
-        free_bytes = (
-            MAX_INTAKE_BACKLOG_BYTES - backlog_bytes if backlog_bytes else MAX_INTAKE_BATCH_BYTES
-        )
-        while calls and (free_bytes > 0 or calls[0][1] <= self._state.now_ms):
-            self._commands.append(call := calls.popleft()[0])
-            free_bytes -= len(call.encoded_message)
 
     def _end_long_poll(self, watch_id: int) -> Call:
         self._jobs.end_watch(watch_id)
@@ -105,14 +83,10 @@ class LeaderRequests:
 
     def _enqueue_call(self, call: Call) -> None:
         queued_count = len(self._commands) + len(self._reads) + self._jobs.query_count
-        queued_count += len(self._intake_calls)
         if queued_count >= MAX_QUEUED_COUNT or self.queued_bytes >= MAX_QUEUED_BYTES:
             call.responder.reply(OVERLOADED)
         elif call.is_query:
             self._reads.append((self.leader.request_read(), call))
         else:
             self.queued_bytes += len(call.encoded_message)
-            if call.is_intake:
-                self._intake_calls.append((call, self._state.now_ms + MAX_INTAKE_DELAY_MS))
-            else:
-                self._commands.append(call)
+            self._commands.append(call)

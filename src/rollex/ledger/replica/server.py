@@ -49,7 +49,6 @@ from rollex.ledger.replica.transfers import (
     has_slow_links,
 )
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.commands import Intake
 from rollex.protocol.envelopes import decode_submitted_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetRun, decode_query
@@ -277,8 +276,7 @@ class _Replica:
         if role in LIMITED_ROLES and isinstance(message, GetRun):
             responder = RoleViewResponder(request, role, load_signer)
         wait_ms, is_final = min(wait_ms, MAX_WAIT_MS), bool(flags & FINAL_FLAG)
-        reveal_count, is_intake = count_reveals(message), isinstance(message, Intake)
-        call = Call(responder, is_query, body, wait_ms, is_final, reveal_count, is_intake)
+        call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
         if self._root_barrier and self._node.leader and needs_root_barrier(call, message):
             self._root_barrier.add_call(call)
         else:
