@@ -176,7 +176,11 @@ I did not run the two rules separately.
 2. **A burst counted as overload.** The first publication, before any fault, made one process shed 587 workers for a lag of 140 ms that was ending anyway. A move costs two handshakes, an
    attachment and about ten links, which is 10 to 12 ms, or as much as serving that worker for a minute. A lag under 1 s must now last for 20 s.
 
-**Cost.** A process with a lasting lag between 0.1 and 1 s sheds 15 s later, and then every 20 s instead of every 5.
+**Cost.** A process with a lasting lag between 0.1 and 1 s first sheds 15 s later.
+
+**My regression.** At first every decision waited for 20 s, and `test_gateway_with_a_third_of_its_cpu_time_keeps_acknowledging` failed: 16 and 21 acknowledgements a second in its last two intervals, against 23.
+A traced run, which passed with 36 and 31, showed why. The process stayed at 162 workers, with a lag that alternated between 70 and 200 ms and so never counted, and its intake declined. One window now suffices for as long as the limit
+is under twice the number of workers. A run beside that traced one levelled off at 44 and 45.
 
 **What is left.** Protocol-only workers do not return to a restarted gateway, so the survivor kept 3,700 workers on half a core. For 10 to 15 s after each publication it lagged by 130 to 220 ms and acknowledged about 200 samples a
 second, and then caught up. The acknowledgement p99 was 6 to 9 s. By my count a write and its command take about eight iterations of the loop, and eight writes of 512 KiB are in flight, which gives that rate.

@@ -16,6 +16,7 @@ _TARGET_LAG_S = 0.06
 # `SEVERE_LAG_S` must outlast the burst after a publication (journal/gateway-overload.md).
 SEVERE_LAG_S = 1.0
 SUSTAINED_WINDOW_COUNT = 4
+_RECOVERED_LIMIT_RATIO = 2.0
 _MIN_LIMIT_FACTOR = 0.5
 _MAX_LIMIT_FACTOR = 1.5
 # So few workers are not the cause of a slow event loop.
@@ -28,10 +29,13 @@ _SAMPLE_INTERVAL_S = 0.1
 _MIN_SAMPLE_COUNT = 3
 
 
-async def measure_sustained_lag_s() -> float:
-    """Return a lag above `MAX_LAG_S` only if it is severe, or the least of several windows'."""
+async def measure_sustained_lag_s(limit: float, worker_count: int) -> float:
+    """Return a lag above `MAX_LAG_S` only if it is severe, or the least of several windows'.
+
+    While `limit` is still near `worker_count`, the last overload has not ended, and one suffices.
+    """
     lags_s = []
-    for _ in range(SUSTAINED_WINDOW_COUNT):
+    for _ in range(1 if limit < _RECOVERED_LIMIT_RATIO * worker_count else SUSTAINED_WINDOW_COUNT):
         lags_s.append(await measure_loop_lag_s())
         if not MAX_LAG_S < lags_s[-1] < SEVERE_LAG_S:
             return lags_s[-1]

@@ -315,7 +315,7 @@ class _Gateway:
     async def _enforce_worker_limit(self) -> None:
         """When the limit falls, disconnect the workers that contribute the least."""
         while True:
-            lag_s = await measure_sustained_lag_s()
+            lag_s = await measure_sustained_lag_s(self._worker_limit, len(self._attached))
             count, previous_limit = len(self._attached), self._worker_limit
             limit = self._worker_limit = compute_worker_limit(previous_limit, count, lag_s)
             if limit >= min(count, previous_limit):

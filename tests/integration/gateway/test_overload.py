@@ -73,12 +73,20 @@ async def test_one_pause_is_no_overload(monkeypatch, is_sustained):
 
 
 @pytest.mark.parametrize(
-    ("lags_s", "expected_lag_s"),
-    [([0.2, 0.9, 0.3, 0.01], 0.01), ([0.3, 0.2, 0.9, 0.3], 0.2), ([0.2, 1.5], 1.5), ([0.05], 0.05)],
+    ("limit", "lags_s", "expected_lag_s"),
+    [
+        (math.inf, [0.2, 0.9, 0.3, 0.01], 0.01),
+        (math.inf, [0.3, 0.2, 0.9, 0.3], 0.2),
+        (math.inf, [0.2, 1.5], 1.5),
+        (200, [0.2, 0.05], 0.05),
+        (199, [0.2], 0.2),
+    ],
 )
-async def test_lag_counts_only_if_it_is_sustained_or_severe(monkeypatch, lags_s, expected_lag_s):
+async def test_lag_counts_only_if_it_is_sustained_severe_or_recurring(
+    monkeypatch, limit, lags_s, expected_lag_s
+):
     monkeypatch.setattr(overload, "measure_loop_lag_s", measure := AsyncMock(side_effect=lags_s))
-    assert await overload.measure_sustained_lag_s() == expected_lag_s
+    assert await overload.measure_sustained_lag_s(limit, 100) == expected_lag_s
     assert measure.await_count == len(lags_s)
 
 
