@@ -95,7 +95,7 @@ With a third seed, `home-15gb` had 0.481 before and 0.472 after. `home` (0.999) 
 
 The full-size runs with 14 GB and of `home-7b` (0.934) predate the faster decay of an idle worker's value.
 
-### What remains
+### What remained
 
 `home-15gb` misses its 0.626. Its ceiling of 0.68 ignores routers, and is 0.63 without the uplinks that cannot punch. Of the simulated supply, about half reaches workers that stay fresh,
 9% is forwarded, 15% is idle, and a fifth carries old deltas to workers that never catch up. Those bytes are spare mostly in a step's first 6 s, while the new delta spreads, and in its last 10 s.
@@ -140,3 +140,74 @@ Not built. The simulation was run with several trackers that divide the workers 
 At 250 Mbit/s for each process, or nine deltas per step, one mesh would gain 0.02, which is within the noise. The collapse in the other columns predates the [larger seed grants](#seeds-and-ranks).
 With those, 500 machines and 250 Mbit/s give 0.472 with one process and 0.311 with two (three seeds). So one mesh would gain at four deltas per step for each process.
 `home-15gb` has 17, and an operator gets the same gain by running fewer processes.
+
+## Standby receivers
+
+The simulations of this section are repeatable for one seed of `random`, but any change of the code reshuffles them by about 0.01. They have one gateway process:
+
+| Name | Workload | Machines | Egress, Mbit/s | Window, s |
+|---|---|---|---|---|
+| Small | `home-15gb` | 80 | 50, or 1.75 deltas per step | 210 to 330 |
+| Medium | `home-15gb` | 400 | 200 | 240 to 360 |
+| Large | `home-15gb`, its own seed | 1,000 | 500 | 240 to 480 |
+| 14 GB | `home` | 375 | 125 | 210 to 330 |
+
+### Why a fifth of the bytes were wasted
+
+"What remained" above took the old deltas for spare bytes. They were not. Counting each such piece by its source's state showed that **in four of five cases, seven or more of its receivers lacked a usable delta at that moment.**
+Useful receivers decline most offers, since they have many sources. A stale receiver lacks everything and accepts every offer, so it took the next turn, and then held the uplink for 1 to 4 s.
+The effect feeds itself: a stale uploader that gets an old delta passes it on to other stale ones.
+
+The tracker now tells each source which receivers the supply plan leaves out. They get an offer only from an idle uplink, forwarders ignore their requests, and the operator no longer prefers them for being late.
+
+| Fresh share | Medium, seeds 1 and 2 | Large | 14 GB | Small, six seeds |
+|---|---|---|---|---|
+| Before | 0.553, 0.586 | 0.546 | 0.731 | 0.00 to 0.19; mean 0.04 |
+| **After** | 0.573; 0.635 without the last change below | **0.592** | **0.747** | **0.16 to 0.60; mean 0.41** |
+
+Each row below compares two states that differ only in it.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| **Standby**, at the sources and the operator | Medium, seed 2 | 0.584 | 0.625 |
+| | Small, its own seed | 0.21 | 0.43 |
+| Forwarders ignore receivers on standby | Small, mean | 0.390 | 0.394 |
+| A seed grant does not wrap around, since a forwarder fetches one run | Small, mean | 0.394 | 0.416 |
+| **The plan counts 97% of an uplink, and 75% on standby,** not 85% of all | Large | 0.592 | 0.593 |
+| The same with 97% of all | Large | 0.592 | 0.559 |
+| | `home-7b`, full size | 0.967 | 0.972 |
+| **Uploads beyond one copy count 1.5 more** | Large | 0.593, lag 0.91 | 0.592, lag 0.76 |
+| | `test_scarce_mesh.py`, eight seeds of `random` | 0.22 to 0.54 | 0.47 to 0.52 |
+| **Expedited joins** | `home-7b`, 1,500 machines | 0.969, 1 join | 0.975, 3 joins |
+| | Large | 0.604 | **0.592** |
+
+Expedited joins are a trade in `home-15gb`. A server's 15 GB cost about 180 steps of an average machine's tokens, and it then yields about 750 before it leaves, but none of them within the window.
+
+### The collapse with little egress
+
+Seeds had a floor of two copies, which is more than such an egress carries, and each uploader got the same number of pieces. So one that could send 6 pieces in a step got 16, and one that could not punch got pieces that few could fetch.
+A piece that reaches no useful uploader must come from the operator once for each worker. Seeds now follow the rates, have a floor of 1.1 copies, and go to no uploader that cannot punch. These were not measured alone; floors of 1.5 and 1.25 were slightly worse.
+
+`test_scarce_mesh.py` measures one step and requires 0.4. With 16 seeds of `random`, 15 gave 0.43 to 0.52 and one 0.33. A fleet whose best machines cannot punch still keeps little fresh: 0.16 and 0.26 in two of the six small fleets.
+
+### What failed
+
+| Option | Result |
+|---|---|
+| A rank that grows with the backlog, so that receivers advance together (`7c8e9c23`). This was the first guess | 0.002 to 0.004 more under scarcity, and 0.003 less in `home-7b` |
+| Uploaders hear of a version first | 0.002 more, and servers get it 0.4 s later |
+| Standby only for workers two versions late | Equal in Medium; 0.32 against 0.42 in Small |
+| Uploads count by an eighth, the measured cost of forwarding | Large 0.567 |
+| Planning with 75% of all rates | Large 0.579 |
+| Forwarding for five receivers; half the queue | Large 0.589; 0.590 |
+| Forwarding for one receiver on an idle uplink | Small 0.39 against 0.42 |
+| 20 receivers for each source | Equal in Medium |
+
+### Real processes
+
+`home-15gb` got only two fleet processes by default, and that run was void (493 ms, 0.337). The driver now allows for the pieces of a scarce mesh. A source's scan of its receivers, a quarter of the simulation's time, now skips those that needed nothing at the last scan.
+
+With seven fleet processes on 8 cores, at `48e3fa44`, one valid run gave **0.577**, against 0.549 and 0.529 (void) before. Its mean token lag was 1.76, against 1.84 and 1.97.
+
+The target of 0.626 is missed. It is 92% of a ceiling that ignores routers, and 99% of the 0.63 that remains without the uplinks that cannot punch. In Large, the other uplinks are 96% busy, 9 to 11% of the peers' bytes are forwarded, and 7% go to joins.
+Only fewer bytes per machine would raise the ceiling, such as a delta over two versions. That was not built: it adds a version of lag, and divides the mesh between two files.

@@ -89,3 +89,45 @@ No server is near its limit, and the slots compute 95% of the time. The largest 
 
 **Cold joins do not finish.** Arrivals downloaded 96 GB, or 12 snapshots, and one of them completed. Nine arrivals were servers, and they account for 0.016 of the 0.028; most of these got under 0.5 GB.
 The bytes were spread over all who waited, and the operator's reserved rate went to the two laptops that came first. This loss grows with time: a fifth of the fleet is replaced each hour.
+
+## After concentrating the peers on a few joins
+
+One valid run with the same seed, at the change that `ccd1aa9b` records, so before fast uploaders got a higher value. It met every criterion. [scarce-bandwidth.md](scarce-bandwidth.md#standby-receivers) has the changes and the options.
+
+| | First table | Now |
+|---|---|---|
+| Token efficiency; the limit is 0.957 | 0.935 | 0.937 |
+| Time over the limit | 1.024 | 1.021 |
+| Mean token lag | 1.34 | 1.35 |
+| Lost to arrivals that wait for their first weights; to stale weights | 0.028; 0.003 | 0.026; 0.004 |
+| **Joins that finished, of 118; of the nine servers** | **1; 1** | **6; 6** |
+| Their time | 302 s | 143 to 446 s |
+| Announcement: half; 90%; last | 2.3; 4.1; 4.6 | 2.3; 4.1; 4.6 |
+| Weights at the machine: half; 90%; 99% | 19.2; 29.6; 299 | 20.2; 32.7; 329 |
+| The same for machines that can punch; that cannot | 19.8; 29.6; 156 and 19.6; 30.3; 449 | 20.5; 32.2; 37 and 22.7; **269**; 479 |
+| First use: half; 90%; 99% | 21.7; 32.0; 329 | 22.7; 35.2; 329 |
+| Why the slowest tenth were slow: others served first; their router | 83%; 17% | 67%; 33% |
+| Reveal to acknowledgement: typical; 99% | 0.028; 0.47 | 0.028; 0.084, with half the writes to the shared disk |
+| Slots computing; waiting | 95.5%; 4.5% | 95.7%; 4.3% |
+| Offered uplinks busy; the operator's egress | 77%; 98% | 80%; 97% |
+
+The other phases and the servers' shares are as before. The difference in efficiency is within the noise of single runs. The gain lies after the window: at the run's end, five more servers generate, which is about 1.5% of the capacity.
+The price is that the shortage now falls mostly on slow laptops that cannot punch: over a tenth of all machines behind such routers become stale.
+
+Two earlier states had the same seed. Three joins per process, with ranks that grew with the backlog, gave 0.934 and five joins. A plan with 85% of the offered rates gave 0.931 and five joins, in a void run (65 ms).
+
+## What stands in the way
+
+**The bytes do not exist.** Deltas need 9.6 Gbit/s, and the arrivals, one every 6 s with 61 Gbit each, need 10 more. The operator and the volunteers offer 12.9.
+
+| Supply | Gbit/s | Busy |
+|---|---|---|
+| The operator | 1.0 | 97%, measured |
+| Uplinks that can punch or have an open port | 9.8 | 90 to 93%, in `benchmarks/mesh_simulation.py` with the same fleet |
+| Uplinks that can do neither, and so reach only the 5% of machines with an open port | 1.6 | 45%, in the same simulation |
+
+The limit ignores routers, so it counts the last row in full, and that row is half of its spare supply. A faster join now takes bytes from laptops: with eight times a join's value instead of twice, the simulated servers joined in 110 to 250 s, and the fresh share was 0.966 to 0.969, against 0.967.
+So at this churn the fleet keeps its arriving servers, but hardly any arriving desktop or laptop, and its efficiency falls with the length of the run. No run longer than 780 s was made.
+More volunteers who share, a relay, or arrivals that return with a base would change that; no order of service can.
+
+The next losses are 0.004 each for leases, and for seeds and switches. The switch itself (0.016) and prompts (0.007) are inputs of the workload.
