@@ -100,3 +100,16 @@ placement by the step's phase 0.601, a pool of 48 groups 0.588, known lengths an
 
 After the departure the fleet is busy, and about 0.2 of its tokens become context. The ceiling also has foresight: before the departure, it already replaces the samples that the departure will lose.
 Without that it is 0.671, 0.705 and 0.670. Separately, 12 s for delivery and audits give 0.665, 0.690 and 0.659. The criterion is unchanged.
+
+## Three seeds
+
+Valid runs on four cores of a busy machine, seeds 1 and 2 at `33aa2550` and seed 3 at `122fdc78`. None broke a promise or banned an honest worker, and under 0.001 was throttled. **The efficiency is missed** in each, and the step rate of 0.95 in one.
+
+| Seed | Efficiency | Share of the ceiling | Step rate | Longest reissue | Idle, `learner_busy` | Context | Abandoned | Efficiency by minute |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.606 | 81% | 0.951 | 43 s | 0.219 | 0.125 | 0.035 | 0.33, 0.51, 0.75, 0.77, 0.82 |
+| 2 | 0.584 | 82% | 0.946 | 43 s | 0.248 | 0.119 | 0.039 | 0.35, 0.48, 0.78, 0.77, 0.75 |
+| 3 | 0.602 | 83% | 0.970 | 52 s | 0.224 | 0.128 | 0.037 | 0.31, 0.45, 0.88, 0.74, 0.84 |
+
+The servers leave in the second minute. Before that the learner's cap binds, so most of the idle time is unavoidable. Afterwards three or four steps in a row take 385 to 445 samples instead of 512, and the slower machines' samples
+outlast the version window. The runs agree with the model and show no further cause, so there is no third design. Even with instant audits, the model stays below the criterion.

@@ -55,6 +55,26 @@ Huffman coding spends a bit on each gap escape, and an int8 delta has a dozen fo
 
 With 3.8 GB on 6 cores, a publication took 1.8 to 3.2 s whether or not a merge was running.
 
+## Joins at full size
+
+`python -m benchmarks.weight_joins`, with 7.6 GB at 100 Mbit/s. Each row is one run, with the learner and the servers on the worker's four cores, on a busy machine.
+For lack of disk space, the last two kept the stores in tmpfs, and the last had two stores running. The worker's directory was on the disk.
+
+| Case | First sample | Target | Bytes at the link's rate | Peak memory |
+|---|---|---|---|---|
+| New, at `a8d11415`; other jobs shared its cores in the last minutes | 789 s | 720 s | 665 s | 8.1 GB |
+| New, with both changes below | 719 s | 720 s | 665 s | 8.1 GB |
+| Back after a day, with both | 171 s | 240 s | 125 s | 8.8 GB |
+
+The changes were not measured one by one, and the cold join has no margin.
+
+- **A worker that was catching up took leases on versions that it skipped.** Before it overwrote its weights with a fresh version, it demanded leases on that version. The follower then skipped the version, because newer ones
+  were listed. The worker returned 128 leases and was throttled. An idle worker now demands leases only once a version is loaded, and a version on which tokens may be reserved is never skipped.
+  Simulated machines do not update in place, so no workload showed this.
+- **The link was idle while a file was installed.** The next files of the route, at most 16, are now downloaded during the installation of a stale version, if they fit without an eviction. A usable version gets no prefetching, which would delay it.
+
+A cold join still applies about 20 step deltas one at a time, and hashes the whole model for each of the last five.
+
 ## Independent test
 
 A model tester that wrote none of this ran real processes with a model of 16 MB and step deltas of 78 to 138 kB, on five busy cores. Each case ran once.

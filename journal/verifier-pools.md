@@ -67,3 +67,16 @@ On eight quiet cores, one valid run of the full `influx` gave 0.720, which is 93
 
 A host's first poll sets its kinds. With a second verifier of the other kind under that name, the other quorum lacked the host until that one polled, at the first start and after each `clear`.
 Beside one faulty host, that quorum was 1. The ledger cannot know of a verifier that has never polled, so it refuses the second, unless the host is the cell's only one.
+
+### Three seeds at full size
+
+At `33aa2550`, on 8 and 6 cores of a 32-core machine whose other cores ran two more workloads. No run broke a promise or banned an honest worker, and none reported a loss to throttling.
+The all-new fleet is `beacon` with 1,000 machines, 550 accounts, 100 slots, audits of 0.6 s, 4,000 Mbit/s and batches of 1,000 to 6,667, measured in the first 300 s of 480.
+
+| Seed | `influx`; its target is 0.71 | The all-new fleet's minutes 2 to 5; its target is 0.9 |
+|---|---|---|
+| 1 | 0.734 | 0.959, 0.973, 0.975, 0.972 |
+| 2 | 0.734, **void** at 54 ms | 0.964, 0.975, 0.981, 0.949, **void** at 67 ms |
+| 3 | 0.736, **void** at 51 ms | 0.972, 0.971, 0.983, 0.966 |
+
+`influx` lost 0.13 to 0.14 waiting for weights and 0.09 to 0.11 in the probation queue. The all-new runs had an acknowledgement p99 of 63 to 231 ms, above `beacon`'s criterion of 50.
