@@ -140,7 +140,9 @@ The figures are cores over two steps, with X25519 for the initial connections. T
 | Fewer layers per frame, a reply in the callback of its request, and TLS reads that allocate only the record's size | 0.454 | 0.451, with 7% more workers | 3% |
 | Empty waiting lists have no timer | | | 60 wake-ups a second; not measured alone |
 | **All**, at b7fe395b against a8d11415 | 0.482 | **0.389** | **18%**: 1,650 to 1,350 µs a sample |
-| All, in the 9 s after a publication | 0.69 | 0.53 | |
+| The same run, in the 9 s after a publication | 0.69 | 0.53 | |
+| All, at 3e9e20f4 | 0.416 | 0.343 | 17% |
+| The same, with the gateways swapped | 0.430 | 0.350 | 17% |
 
 Resident memory stayed at 357 MB. The second row helps only where a grant is that small: in workloads, which scale the weights down, and with tiny models.
 

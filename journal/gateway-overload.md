@@ -165,10 +165,9 @@ One is killed from 62 to 72 s. Handshakes use P-384, as these machines prefer, w
 | Variant | Workers connected at the end | Disconnections; the kill causes about 2,500 | Samples/s, of 580 offered | Ready to acknowledgement, p99 | Times that workers were shed |
 |---|---|---|---|---|---|
 | a8d11415; void, with a scheduling delay of 54 ms | 1,456 and falling | 7,710 | 471 | 67 s | 8 |
-| The two rules below, and the CPU savings except huge pages | All | 2,532 | 524 | 12 s | 0 |
+| Only the first rule below, all CPU savings and two handshake threads; void, with 122 ms | 3,779 and rising | 5,333 | 470 | 51 s | 3 |
+| Both rules, and the CPU savings except huge pages | All | 2,532 | 524 | 12 s | 0 |
 | Also huge pages, and six handshake threads on the same core | All | 2,496 | 530 | 15 s | 0 |
-
-I did not run the two rules separately.
 
 1. **Handshakes counted as overload.** A slow loop accepted one connection per 20 ms, in batches of up to 8. Those handshakes lengthened the iteration, which made more accepts due.
    With 1,450 workers left, both processes still used the whole core for about 90 handshakes a second, nearly all of workers that they then refused. The resulting lag of 50 to 140 ms
