@@ -137,7 +137,7 @@ None violated P1, P2, P3 or P5. The second broke a statement under P4's limits, 
 
 These trials by hand found nothing:
 
-- `--drop-samples` with two ranks, deferred external checkpoints, a killed leader and four killed trainers, and then a restore of the `--skip-cell` backup. All 34 replayed steps had exactly cell 0's samples.
+- `--drop-samples` with two ranks, deferred external checkpoints, a killed leader and a repeatedly killed trainer, and then a restore of the `--skip-cell` backup. All 34 replayed steps had exactly cell 0's samples.
 - Abandoning the middle one of three cells, followed by an export, a backup, a restore and `run new`.
 - Three shipped workers with the built-in model and an audit of every sample, under 39 pauses and kills, at 48e3fa44: 33,713 samples were re-executed, 136 samples had switched versions, and nobody was banned.
 - 1,500 TLS streams in random fragments through the gateway's new read path, and again with its handshake threads.
@@ -165,10 +165,13 @@ Most shared four cores with a second one. Seeds 9202, 9213 and 9217 are the smal
 | 6a9519d4 | 9215 | 1, `replay` | `restore_with_live_gateway`, `from_version` | 121,635; 260 | 44; 5 | None |
 | 122fdc78 | 9216 | 2, `inexact` | `restore_with_live_gateway`, `abandon_cell` | 158,811; 349 | 39; 1 | None |
 | df73988c | 9217 | 1, `replay` | `restore`, `from_version` | 3,978; 50 | 5; 0 | None |
+| 1827c876 (i) | 9218 | 1, `rare_checkpoints` | `restore`, `from_version` | 105,668; 242 | 55; 1 | None |
+| 5d38cb2a | 9219 | 2, `episodes` | `restore_without_gateways`, `new_run` | 115,644; 225 | 35; 0 | None |
+| 5d38cb2a | 9220 | 1, `inexact` | `restore_with_live_gateway`, `from_version` | 136,700; 290 | 28; 2 | None |
 
 - (g) The harness first omitted `--yes`, and then read the run's secret under the abandoned cell's index.
 - (h) The reports in bold are the faults above, and that history still shows them. The others were of documented behavior: moved accounts return to cell 0, a ban report counts
   a cell's samples until it is abandoned, and since 45f34337 its accounts lose their reputation. The predicates were corrected, and the same histories checked again.
 - (i) A copy of the source with lower thresholds, so that a small cluster takes the paths of a large one: leaders copied a follower's snapshot (161 times in seed 9209), and 16 unconsumed samples counted as a burst of seals.
 - (j) A faulty verifier disputed four spare audits of a trusted worker, and the check took their further votes for audits above its rate. Its other samples were audited only at the floor or when withheld.
-  df73988c excuses those votes alone; the same history then has no report, and the planted losses of trust are still detected.
+  df73988c excuses those votes alone; the same history then has no report, and the planted losses of trust are still detected. Another model tester reviewed that change.
