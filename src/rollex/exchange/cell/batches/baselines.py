@@ -69,9 +69,10 @@ def add_baselines(
 
 def discard_unsealed_first_part(state: CellState, group: Group) -> None:
     """Call after an abort, so that a group of which no member is sealed can still become whole."""
-    is_unconsumed = group.first_part is not None and not group.statistics.count
-    if is_unconsumed and state.batches.prepared_ids.keys().isdisjoint(group.holder_ids):
-        group.first_part = None
+    if not group.statistics.count and state.batches.prepared_ids.keys().isdisjoint(
+        group.holder_ids
+    ):
+        group.first_part, group.fixed_baseline, group.baseline_worker_ids = None, None, ()
 
 
 def _add_split_baselines(

@@ -14,10 +14,8 @@ def compute_statistics(state: CellState, group: Group, members: list[Sample]) ->
     All parts of a group get the statistics that its first part got from the whole group, even if a
     member has expired and was generated again. Only a ban takes a reward out of them.
     """
-    if group.fixed_baseline is not None and all(
-        state.workers[worker_id].ban_index is None for worker_id in group.baseline_worker_ids
-    ):
-        return group.fixed_baseline
+    if (fixed_baseline := _find_fixed_baseline(state, group)) is not None:
+        return fixed_baseline
     if len(members) < group.unfinished_count:
         members = members + list_other_members(state, group, members)
     return add_rewards(group.statistics, [sample.reward for sample in members])
@@ -27,6 +25,17 @@ def is_split(group: Group, baseline: GroupStatistics) -> bool:
     return baseline.count < group.statistics.count + group.unfinished_count
 
 
+def fix_baseline(
+    state: CellState, group: Group, members: list[Sample], baseline: GroupStatistics
+) -> None:
+    """Call when `members` are prepared, since a later part may precede their consumption."""
+    is_divided = len(members) < group.unfinished_count and not is_split(group, baseline)
+    if is_divided and _find_fixed_baseline(state, group) is None:
+        unconsumed = members + list_other_members(state, group, members)
+        group.fixed_baseline = baseline
+        group.baseline_worker_ids = tuple(sample.worker_id for sample in unconsumed)
+
+
 def record_rewards(
     state: CellState, group: Group, members: list[Sample], baseline: GroupStatistics
 ) -> None:
@@ -34,11 +43,6 @@ def record_rewards(
     if len(members) < group.unfinished_count:
         if is_split(group, baseline):
             state.batches.step.split_count += len(members)
-        elif baseline != group.fixed_baseline:
-            others = list_other_members(state, group, members)
-            if len(members) + len(others) == group.unfinished_count:
-                group.fixed_baseline = baseline
-                group.baseline_worker_ids = tuple(sample.worker_id for sample in others)
         group.statistics = add_rewards(group.statistics, [sample.reward for sample in members])
 
 
@@ -55,3 +59,10 @@ def list_other_members(state: CellState, group: Group, members: list[Sample]) ->
         and state.is_fresh(s)
         and state.batches.prepared_ids.get(s.sample_id) is not AbortAction.EXCLUDE
     ]
+
+
+def _find_fixed_baseline(state: CellState, group: Group) -> GroupStatistics | None:
+    for worker_id in group.baseline_worker_ids:
+        if state.workers[worker_id].ban_index is not None:
+            return None
+    return group.fixed_baseline

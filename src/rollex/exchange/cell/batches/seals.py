@@ -11,7 +11,12 @@ from msgspec.structs import asdict
 from rollex.exchange.cell.batches.baselines import add_baselines, discard_unsealed_first_part
 from rollex.exchange.cell.batches.claims import check_epoch, describe_samples, list_claimed_samples
 from rollex.exchange.cell.batches.credits import credit_samples
-from rollex.exchange.cell.batches.rewards import compute_statistics, is_split, record_rewards
+from rollex.exchange.cell.batches.rewards import (
+    compute_statistics,
+    fix_baseline,
+    is_split,
+    record_rewards,
+)
 from rollex.exchange.cell.batches.signal_gaps import record_signal
 from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.batches.whole_claims import take_whole_claims
@@ -201,6 +206,7 @@ def select_members(
             verify_samples(state, members)
             excess_count = count_excess_waiting_samples(state)
         elif members:
+            fix_baseline(state, group, members, baseline)
             parts.append((group, members))
             statistics[group.group_id] = baseline
     return parts

@@ -112,8 +112,8 @@ class Group(Struct, array_like=True, gc=False):
     held_out_set_name: str | None = None
     # See `SealRequest`.
     contested_ids: tuple[int, ...] = ()
-    # The whole group's statistics, once some members were consumed with them, and the workers of
-    # the other members at that time.
+    # The whole group's statistics, once some members were prepared with them, and the workers of
+    # the members that were not consumed at that time.
     fixed_baseline: GroupStatistics | None = None
     baseline_worker_ids: tuple[int, ...] = ()
     # By task ID, the accounts whose failures `failure_counts` includes.
