@@ -44,6 +44,9 @@ async def test_leader_restarts_from_a_copied_snapshot(ledger, leader_forks, monk
     status = await ledger.wait_for_status(leader_index, lambda s: s.snapshot_index)
     assert "copied the snapshot" in caplog.text
     assert not leader_forks
+    # The status shows a snapshot before the log write that names it. A later entry implies that.
+    await ledger.write_invites(1)
+    await ledger.wait_for_status(leader_index, lambda s: s.durable_index > status.last_index)
     await ledger.stop(*NODE_INDEXES)
     ledger.start(*NODE_INDEXES)
     await ledger.list_nodes()
