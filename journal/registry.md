@@ -2,7 +2,7 @@
 
 With 0.2.0, `registry` passed one of four full runs, with an acknowledgement p99 of 99, 103, 147 and 140 ms against 100.
 0.3.0 passed two of three, with 73, 79 and 129 ms. So did 0.4.0, with 97, 70 and 102 ms.
-The sections follow the releases, and [Full runs of 0.4.0](#full-runs-of-040) has the present figures.
+The sections follow the releases, and [Full runs of 0.4.0](#full-runs-of-040) has that release's figures. [time-breakdown-registry.md](time-breakdown-registry.md) has 0.7.0's.
 
 All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 25
 to 27 for the fleet. Their network is tunnelled, which takes about a core on a ledger node. They share their hosts, and
