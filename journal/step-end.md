@@ -5,6 +5,7 @@ The applier should take 30 µs a sample, so that a cell carries 160,000 workers.
 
 **Result.** The stalls at a step's end and at each snapshot are removed. **The cost per sample did not change: about 100 µs**, so a cell saturates at the samples of about 70,000 workers.
 [time-breakdown-registry.md](time-breakdown-registry.md) has the runs on separate machines, which are the source of every figure here that is not a replay's or a model's.
+[large-state-paths.md](large-state-paths.md) has the fault tests of these changes, and two bugs that they had.
 
 ## Method
 
