@@ -211,3 +211,8 @@ With seven fleet processes on 8 cores, at `48e3fa44`, one valid run gave **0.577
 
 The target of 0.626 is missed. It is 92% of a ceiling that ignores routers, and 99% of the 0.63 that remains without the uplinks that cannot punch. In Large, the other uplinks are 96% busy, 9 to 11% of the peers' bytes are forwarded, and 7% go to joins.
 Only fewer bytes per machine would raise the ceiling, such as a delta over two versions. That was not built: it adds a version of lag, and divides the mesh between two files.
+
+## Three seeds with 14 GB
+
+`home` with `--set model.snapshot_mb=14000 --set model.weight_byte_scale=0.00011 --set duration_s=540` at `122fdc78`, on 16 cores beside one other workload, gave 0.744, 0.720 and 0.734 with seeds 1, 2 and 3, against a target of 0.72.
+All three runs were valid, with no violation and no honest ban. Stale weights cost 0.22 to 0.24, and the worst class's yield was 0.07 to 0.11. That commit predates `ccd1aa9b` and `e73ca64d`, which change the mesh.

@@ -97,6 +97,18 @@ Suspended slot time in `python -m benchmarks.reservations WORKLOAD --machines 3`
 
 About half of the rest is sequences that reach the switch before others. The other half is leases that have run beyond the slots, and need a round trip for their next seeds.
 
+Token efficiency of real processes, with seeds 1, 2 and 3, on a 32-core machine. No run broke a promise or banned an honest worker. The new side has every other change since 0.6.0 too.
+
+| Workload | Cores | 0.6.0 | With the change | Suspended |
+|---|---|---|---|---|
+| `exhaustion`, alternately, at `122fdc78` | 16 | 0.960, 0.962, 0.966 | 0.962, 0.962, 0.958 | 0.007 to 0.009 |
+| `collusion`, at `122fdc78`; 0.6.0's are the runs of the last row | 16 | 0.903, 0.928, 0.883 | 0.904, 0.926, 0.886 | 0.005 |
+| `exhaustion`, alternately, at `33aa2550` | 8 | 0.951, 0.948 (void), 0.963 | 0.936, 0.916, 0.913, all **void** at 75 to 155 ms | 0.019 to 0.033 |
+| `collusion`, alternately, at `33aa2550` | 10 | 0.903, 0.928, 0.883 | 0.909; 0.905 and 0.872, **void** at 105 and 88 ms | 0.009 to 0.017 |
+
+In the valid runs no seed loses 0.01. The last two rows were a poor comparison, since only the new side shared the machine with two more workloads. They do show that slow replies cost more with reservations: late seeds
+put a batch out of step before a switch. In the model, replies of 90 ms with twice the spread suspend 1.25% of 16 slots. A margin that follows the slowest replies was not tried.
+
 ## A move that waited for unfinished leases
 
 Seed 11 of the cell simulator failed its liveness check at 5d00138d. Every account of cell 0 was moving, so nobody supplied samples. The moves waited for 11 unfinished leases to go stale,

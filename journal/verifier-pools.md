@@ -68,7 +68,7 @@ On eight quiet cores, one valid run of the full `influx` gave 0.720, which is 93
 A host's first poll sets its kinds. With a second verifier of the other kind under that name, the other quorum lacked the host until that one polled, at the first start and after each `clear`.
 Beside one faulty host, that quorum was 1. The ledger cannot know of a verifier that has never polled, so it refuses the second, unless the host is the cell's only one.
 
-### Three seeds at full size
+## Three seeds at full size
 
 At `33aa2550`, on 8 and 6 cores of a 32-core machine whose other cores ran two more workloads. No run broke a promise or banned an honest worker, and none reported a loss to throttling.
 The all-new fleet is `beacon` with 1,000 machines, 550 accounts, 100 slots, audits of 0.6 s, 4,000 Mbit/s and batches of 1,000 to 6,667, measured in the first 300 s of 480.
