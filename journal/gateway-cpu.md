@@ -165,3 +165,11 @@ Resident memory stayed at 357 MB. The second row helps only where a grant is tha
 
 Between bursts a sample takes about 600 function calls. The largest entry, a socket write, has 8%, and the signature 6%. Small functions take about three times as long as in a loop:
 `disclose_keys` takes 10 µs. Batching by a poll interval gained only 10% (see above). So 700 needs fewer messages per sample, or a frame path that is not interpreted.
+
+### The workloads afterwards
+
+At 9b1f7eb5, two valid runs of the unchanged `cpu-cost.toml` passed, with 1,295 and 1,240 µs a sample in the gateway, 4,637 and 4,504 in all servers, and an acknowledgement p99 of 43 and 41 ms.
+One earlier run at a8d11415, under a profiler and on a busier machine, had 1,633, 4,973 and 286 ms.
+
+`exhaustion` (twice) and `abuse` on five cores broke no promise, but were void and missed their token efficiency: the fleet saturated those cores. On ten, `abuse` had an efficiency of 0.949 and met
+every criterion but the acknowledgement p99, with 150 ms against 50. It was void too, with a scheduling delay of 63 ms. The three opt-in tests of test_gateway_overload.py passed at 3e9e20f4.
