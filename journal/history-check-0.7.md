@@ -135,6 +135,8 @@ Of 105 planted violations, two of them new, 103 were detected in seed 9213, and 
 
 None violated P1, P2, P3 or P5. The second broke a statement under P4's limits, but trained on no sample of a banned worker.
 
+This review and these histories missed two faults in the paths of a large state, which [another tester found](large-state-paths.md): a deposed leader's crash (caa55eee), and a divided group's baseline (889d8ff2).
+
 These trials by hand found nothing:
 
 - `--drop-samples` with two ranks, deferred external checkpoints, a killed leader and a repeatedly killed trainer, and then a restore of the `--skip-cell` backup. All 34 replayed steps had exactly cell 0's samples.
@@ -168,6 +170,7 @@ Most shared four cores with a second one. Seeds 9202, 9213 and 9217 are the smal
 | 1827c876 (i) | 9218 | 1, `rare_checkpoints` | `restore`, `from_version` | 105,668; 242 | 55; 1 | None |
 | 5d38cb2a | 9219 | 2, `episodes` | `restore_without_gateways`, `new_run` | 115,644; 225 | 35; 0 | None |
 | 5d38cb2a | 9220 | 1, `inexact` | `restore_with_live_gateway`, `from_version` | 136,700; 290 | 28; 2 | None |
+| 889d8ff2 (i) | 9221 | 1, `replay`, groups of 16 in seals of 12 | `restore` | 73,872; 268 | 21; 0 | None |
 
 - (g) The harness first omitted `--yes`, and then read the run's secret under the abandoned cell's index.
 - (h) The reports in bold are the faults above, and that history still shows them. The others were of documented behavior: moved accounts return to cell 0, a ban report counts
@@ -175,3 +178,19 @@ Most shared four cores with a second one. Seeds 9202, 9213 and 9217 are the smal
 - (i) A copy of the source with lower thresholds, so that a small cluster takes the paths of a large one: leaders copied a follower's snapshot (161 times in seed 9209), and 16 unconsumed samples counted as a burst of seals.
 - (j) A faulty verifier disputed four spare audits of a trusted worker, and the check took their further votes for audits above its rate. Its other samples were audited only at the floor or when withheld.
   df73988c excuses those votes alone; the same history then has no report, and the planted losses of trust are still detected. Another model tester reviewed that change.
+
+### The released source
+
+These ran once each on 9b1f7eb5, side by side on 14 cores. [The guarantees](../docs/reference/guarantees.md#the-independent-check) have their commands and further counts.
+
+| Seed | Cells, profile | Changes of run | Acknowledged; per second | Faults; power losses | Reports |
+|---|---|---|---|---|---|
+| 9301 | 2, `episodes` | `restore_without_gateways`, `new_run` | 194,497; 429 | 44; 3 | None |
+| 9302 | 2, `inexact` | `restore_with_live_gateway`, `abandon_cell` | 195,625; 430 | 38; 2 | None |
+| 9303 | 1, `replay` | `restore_with_live_gateway`, `from_version` | 222,900; 494 | 41; 1 | None |
+| 9304 | 1, `inexact` | `restore_from_survivor`, `from_version` | 217,803; 490 | 41; 3 | None |
+
+Of 17 "no payload" errors, 8 were for samples that read as expired, and 9 came from a verifier that had outlived a restore.
+Seeds 9301, 9303 and 9304 each replaced one machine. In seed 9302, what the abandoned cell acknowledged between its last read and its loss was not read back, and is not counted as such.
+
+Beside them, the upgrade check from 0.6.0 through 0.6.1 (`killed`) passed all 78 checks with one cell, and all 78 with two. It had also passed on af388ed9. Its scenarios `live` and `missing-node` did not run.
