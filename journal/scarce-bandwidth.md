@@ -208,6 +208,7 @@ A piece that reaches no useful uploader must come from the operator once for eac
 `home-15gb` got only two fleet processes by default, and that run was void (493 ms, 0.337). The driver now allows for the pieces of a scarce mesh. A source's scan of its receivers, a quarter of the simulation's time, now skips those that needed nothing at the last scan.
 
 With seven fleet processes on 8 cores, at `48e3fa44`, one valid run gave **0.577**, against 0.549 and 0.529 (void) before. Its mean token lag was 1.76, against 1.84 and 1.97.
+Seed 1, at `e73ca64d`, gave 0.552 and 1.71 in one valid run. Its ceiling is 0.684, and the old mesh was not run with it.
 
 The target of 0.626 is missed. It is 92% of a ceiling that ignores routers, and 99% of the 0.63 that remains without the uplinks that cannot punch. In Large, the other uplinks are 96% busy, 9 to 11% of the peers' bytes are forwarded, and 7% go to joins.
 Only fewer bytes per machine would raise the ceiling, such as a delta over two versions. That was not built: it adds a version of lag, and divides the mesh between two files.

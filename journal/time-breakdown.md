@@ -116,6 +116,9 @@ The price is that the shortage now falls mostly on slow laptops that cannot punc
 
 Two earlier states had the same seed. Three joins per process, with ranks that grew with the backlog, gave 0.934 and five joins. A plan with 85% of the offered rates gave 0.931 and five joins, in a void run (65 ms).
 
+At `e73ca64d`, on a saturated machine, seed 1 gave 0.943 with six joins and a limit of 0.961, and seed 2 with the faults of `beacon-faults` gave 0.930. Both runs were void (141 and 122 ms).
+With those faults and seed 1, the old mesh gave 0.940 in a valid run. No run broke a promise.
+
 ## What stands in the way
 
 **The bytes do not exist.** Deltas need 9.6 Gbit/s, and the arrivals, one every 6 s with 61 Gbit each, need 10 more. The operator and the volunteers offer 12.9.
