@@ -6,7 +6,7 @@ The main job at full size: 3,000 home machines, a 7.6 GB model, a step of 30 s, 
 rollex bench run benchmarks/workloads/home-7b.toml --report report.json
 ```
 
-The figures are the report's `lost_tokens`, `phases` and `time_shares`, [defined here](../docs/reference/workloads.md#where-the-time-goes). All roles and the simulated fleet shared 8 cores of one AMD EPYC virtual machine,
+The figures are the report's `lost_tokens`, `phases` and `time_shares`, [defined here](../docs/reference/workloads.md#where-the-time-goes). All roles and the simulated fleet shared 8 cores of one Intel Xeon virtual machine,
 beside other jobs on its other cores. Generation and links are modelled; the servers and the workers' protocol code are real. [time-breakdown-registry.md](time-breakdown-registry.md) has 40,000 workers.
 
 ## First table
