@@ -16,12 +16,16 @@ from tests.support.volunteers import cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
 
 SAMPLE_COUNT = 12
+# A hang costs several rescore timeouts and process restarts, while the probe occupies a core.
+WAIT_TIMEOUT_S = 300.0
+MAX_FAULTY_CALL_COUNT = 8
 
 
 @pytest.mark.parametrize("fault", ["raise", "crash", "hang", "nan"])
 async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, monkeypatch):
     install_plugins(tmp_path, monkeypatch)
-    batches, error_ids = [], set()
+    batches, error_ids, timeouts_s = [], set(), []
+    select_timeout = ProcessRunner._select_rescore_timeout
     score_payloads, finish_check = ProcessRunner.score_payloads, service._Verifier._finish_check
 
     async def score_with_fault(runner, jobs, payloads):
@@ -29,6 +33,10 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
         problem = replace(jobs[0].problem, prompt=f"score {fault}")
         jobs = [replace(j, problem=problem) if j.sample_id == faulty_id else j for j in jobs]
         return await score_payloads(runner, jobs, payloads)
+
+    async def record_timeout(runner, child, jobs):
+        timeouts_s.append(await select_timeout(runner, child, jobs))
+        return timeouts_s[-1]
 
     def record_verdict(verifier, verdict):
         if verdict.outcome is Outcome.ERROR:
@@ -42,6 +50,7 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
         return runner
 
     monkeypatch.setattr(ProcessRunner, "score_payloads", score_with_fault)
+    monkeypatch.setattr(ProcessRunner, "_select_rescore_timeout", record_timeout)
     monkeypatch.setattr(service._Verifier, "_finish_check", record_verdict)
     async with open_memory_cluster(verification=NO_AUDITS) as cluster:
         volunteer = cluster.add_volunteer(slot_count=SAMPLE_COUNT)
@@ -54,8 +63,14 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
         )
         try:
             counts = cluster.state.state_counts
-            await wait_until(lambda: error_ids and counts[SampleState.VERIFIED] >= SAMPLE_COUNT - 1)
+            await wait_until(
+                lambda: error_ids and counts[SampleState.VERIFIED] >= SAMPLE_COUNT - 1,
+                WAIT_TIMEOUT_S,
+            )
         finally:
             await cancel_task(verifier)
     assert any(faulty_id in batch[1:-1] for batch in batches)
     assert error_ids == {faulty_id}
+    assert max(timeouts_s) < PoolOptions().score_timeout_s
+    if fault == "hang":
+        assert sum(faulty_id in batch for batch in batches) <= MAX_FAULTY_CALL_COUNT
