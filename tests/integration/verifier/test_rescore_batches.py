@@ -1,10 +1,12 @@
 """A scorer's fault in a batch of rescores costs only the sample that causes it."""
 
 import asyncio
+import time
 
 import pytest
 from msgspec.structs import replace
 
+from rollex.execution.interface import Failure
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.protocol.commands import Outcome
 from rollex.protocol.run import PluginSpec
@@ -19,13 +21,14 @@ SAMPLE_COUNT = 12
 # A hang costs several rescore timeouts and process restarts, while the probe occupies a core.
 WAIT_TIMEOUT_S = 300.0
 MAX_FAULTY_CALL_COUNT = 8
+MIN_RESCORE_TIMEOUT_S = 3.0
 
 
 @pytest.mark.parametrize("fault", ["raise", "crash", "hang", "nan"])
 async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, monkeypatch):
     install_plugins(tmp_path, monkeypatch)
     batches, error_ids, timeouts_s = [], set(), []
-    select_timeout = ProcessRunner._select_rescore_timeout
+    rescore_jobs, limits_s = ProcessRunner._rescore_jobs, [MIN_RESCORE_TIMEOUT_S]
     score_payloads, finish_check = ProcessRunner.score_payloads, service._Verifier._finish_check
 
     async def score_with_fault(runner, jobs, payloads):
@@ -34,9 +37,14 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
         jobs = [replace(j, problem=problem) if j.sample_id == faulty_id else j for j in jobs]
         return await score_payloads(runner, jobs, payloads)
 
-    async def record_timeout(runner, child, jobs):
-        timeouts_s.append(await select_timeout(runner, child, jobs))
-        return timeouts_s[-1]
+    async def record_timeout(runner, child, jobs, payloads, timeout_s):
+        if child is not runner._probe:
+            timeouts_s.append((timeout_s, max(limits_s)))
+        started_at = time.monotonic()
+        results = await rescore_jobs(runner, child, jobs, payloads, timeout_s)
+        if not any(isinstance(result, Failure) for result in results):
+            limits_s.append(2 * (time.monotonic() - started_at))
+        return results
 
     def record_verdict(verifier, verdict):
         if verdict.outcome is Outcome.ERROR:
@@ -45,12 +53,14 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
 
     async def start_runner(run):
         environment = PluginSpec("faulty")
-        runner = await ProcessRunner.start(run.policy, environment, run.sampling, PoolOptions())
+        # A verifier that waits for the probe's timeout fails the test.
+        pool_options = PoolOptions(score_timeout_s=2 * WAIT_TIMEOUT_S)
+        runner = await ProcessRunner.start(run.policy, environment, run.sampling, pool_options)
         runner.batch_size = SAMPLE_COUNT
         return runner
 
     monkeypatch.setattr(ProcessRunner, "score_payloads", score_with_fault)
-    monkeypatch.setattr(ProcessRunner, "_select_rescore_timeout", record_timeout)
+    monkeypatch.setattr(ProcessRunner, "_rescore_jobs", record_timeout)
     monkeypatch.setattr(service._Verifier, "_finish_check", record_verdict)
     async with open_memory_cluster(verification=NO_AUDITS) as cluster:
         volunteer = cluster.add_volunteer(slot_count=SAMPLE_COUNT)
@@ -71,6 +81,7 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
             await cancel_task(verifier)
     assert any(faulty_id in batch[1:-1] for batch in batches)
     assert error_ids == {faulty_id}
-    assert max(timeouts_s) < PoolOptions().score_timeout_s
+    assert timeouts_s
+    assert all(timeout_s <= limit_s for timeout_s, limit_s in timeouts_s)
     if fault == "hang":
         assert sum(faulty_id in batch for batch in batches) <= MAX_FAULTY_CALL_COUNT
