@@ -39,9 +39,10 @@ def _list_causes(status: Status, constant_reward: float | None) -> list[str]:
             "all samples of a problem get the same reward; the temperature is too low, each "
             "problem is too easy or too hard, or the scorer ignores the completion"
         )
-    elif not causes and _is_high_reward(constant_reward, gap.earlier_mean_reward):
+    # A complete answer may have exactly `max_tokens` tokens, so a constant high reward is not
+    # blamed on truncation. A range may be: one group from before the truncation can widen it.
+    if not causes and _is_high_reward(constant_reward or 0.0, gap.earlier_mean_reward):
         causes.append("all answers are correct; add harder problems, or test the scorer")
-    # A complete answer may have exactly `max_tokens` tokens, so only low rewards are explained.
     elif 2 * gap.length_limited_count > gap.sample_count:
         share = gap.length_limited_count / gap.sample_count
         causes.insert(0, f"{share:.0%} of samples reach max_tokens, so are probably truncated")

@@ -144,7 +144,8 @@ async def test_status_names_the_cause_while_rewards_carry_no_signal(tmp_path, mo
         await train_until(client, lambda batches: len(batches) >= 8)
         assert (await run_rollex_json("status", *flags))["no_signal_cause"] is None
         cause = await train_until_cause("reach max_tokens", max_tokens=4)
-        assert "every reward is 0" in cause
+        # The first step without a signal may have an earlier group whose rewards are all 1.
+        assert "every reward is 0" in cause or "rewards are 0 to 1" in cause
         # A slow machine may add "stopped" before the command reads the status.
         assert "training  ok" not in (await run_rollex("health", *flags, exit_code=1)).stdout
         await train_until_cause("no cause", max_tokens=100)

@@ -59,6 +59,7 @@ def alternate_rewards(lease):
         ),
         (lambda x: 0.1 + 0.2 if x.task_id % 2 else 0.3, {}, "every reward is 0.3"),
         (lambda x: float(x.problem_index % 2), {}, "0 to 1: all samples of a problem get the same"),
+        (lambda x: float(x.problem_index % 2), {"token_count": 23}, "truncated; all samples of a"),
     ],
 )
 def test_cause_is_named_after_several_steps_and_ends_with_a_signal(
