@@ -12,7 +12,7 @@ from rollex.consensus.log import Entry, Log
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.envelopes import LogCommand, decode_log_command
+from rollex.protocol.envelopes import Envelope, LogCommand, decode_log_entry
 from rollex.protocol.errors import (
     CorruptDataError,
     Reason,
@@ -40,7 +40,8 @@ class ReplicaCopy:
         """Apply the entries before the first that `is_past_end`, and return whether one is."""
         for entry in self.entries:
             if entry.command:
-                if is_past_end(command := decode_log_command(entry.command)):
+                command = decode_log_entry(entry.command)
+                if isinstance(command, Envelope) and is_past_end(command):
                     return True
                 self.exchange.apply_entry(command, entry.time_ms)
         return False

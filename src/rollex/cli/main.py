@@ -34,6 +34,7 @@ from rollex.cli import (
     status,
     task_changes,
     up,
+    upgrade,
     voters,
     worker,
 )
@@ -65,6 +66,7 @@ _COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "ledger replica": roles.run_replica,
         "ledger store": roles.run_store,
         "ledger recover": recovery.recover_ledger,
+        "ledger prepare-upgrade": upgrade.prepare_ledger_upgrade,
         "ledger replace": provisioning.replace_ledger_node,
         "gateway": roles.run_gateway,
         "relay": relay.run_relay,

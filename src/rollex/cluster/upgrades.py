@@ -9,7 +9,7 @@ from rollex.cluster.config.schema import Config
 from rollex.protocol.errors import ConfigError
 from rollex.storage.upgrade_barrier import needs_upgrade_barrier
 
-# Release 0.6.1, the only one that has `rollex ledger prepare-upgrade`.
+# Release 0.6.1, which prepares the directories of 0.6.0 and earlier.
 BARRIER_COMMIT = "6127f0a5be77f717d06780b043f93db621ae4c1a"
 
 _REQUIREMENT = f'"git+file://$PWD@{BARRIER_COMMIT}"'

@@ -16,7 +16,7 @@ import msgspec
 
 from rollex.environments import bind_scorer, load_environment
 from rollex.environments.interface import Environment, SolvingEnvironment
-from rollex.protocol.run import PluginSpec, Problem, ScoringCase, ScoringCases, get_release
+from rollex.protocol.run import SCORING_RELEASE, PluginSpec, Problem, ScoringCase, ScoringCases
 from rollex.subprocesses import exit_with_parent
 
 TIMEOUT_S = 60.0
@@ -49,7 +49,7 @@ async def create_scoring_cases(
     except (OSError, subprocess.TimeoutExpired, msgspec.DecodeError) as error:
         _logger.warning("verifiers get no cases to test the scorer of %s: %r", spec.name, error)
         return ScoringCases()
-    return ScoringCases(get_release(), cases)
+    return ScoringCases(SCORING_RELEASE, cases)
 
 
 def list_scoring_cases(environment: Environment, problems: dict[int, Problem]) -> list[ScoringCase]:

@@ -61,6 +61,10 @@ class Problem(Struct, frozen=True, array_like=True):
     tool: PluginSpec | None = None
 
 
+# The first release that scores every completion as this one does.
+SCORING_RELEASE = "0.7.0"
+
+
 class ScoringCase(Struct, frozen=True, array_like=True):
     """`problem_index` counts from the first problem of the file that the case was stored with."""
 
@@ -70,7 +74,7 @@ class ScoringCase(Struct, frozen=True, array_like=True):
 
 
 class ScoringCases(Struct, frozen=True):
-    """Scores from the learner's machine. They bind only verifiers of the same `release`."""
+    """Scores from the learner's machine. They bind only verifiers of the same `SCORING_RELEASE`."""
 
     release: str = ""
     cases: tuple[ScoringCase, ...] = ()

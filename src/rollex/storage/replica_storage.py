@@ -34,6 +34,11 @@ class ReplicaStorage:
         self._snapshot = Snapshot()
         self._next_check_at = 0.0
 
+    @property
+    def durable_snapshot(self) -> Snapshot:
+        """The snapshot that the last write has named. It does not block."""
+        return self._snapshot
+
     def load_state(self, *, is_store_lost: bool = False) -> tuple[DurableState, list[bytes]]:
         """Return the state and its snapshot's chunks. Damage gives a state that is not current."""
         replay = Replay(self._marker.read_marker())

@@ -16,7 +16,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SCORE_TOLERANCE
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import Run
-from rollex.protocol.run import ScoringCase, get_release
+from rollex.protocol.run import SCORING_RELEASE, ScoringCase
 from rollex.protocol.samples import Sample
 from rollex.verifier.verdicts import MachineFaultError, RunChecks, WrongResultError
 from rollex.weights.parallel import compute_weights_hash, run_by_size
@@ -146,7 +146,7 @@ class SelfTest:
                 case,
             )
             for start, spec, stored in files
-            if stored.release == get_release()
+            if stored.release == SCORING_RELEASE
             for case in stored.cases
         ]
 

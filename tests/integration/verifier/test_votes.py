@@ -143,6 +143,16 @@ async def test_run_without_cases_of_this_release_continues_and_bans(stored_relea
             await wait_until(lambda: cluster.state.bans)
 
 
+async def test_cases_of_a_release_with_the_same_rules_stop_a_faulty_scorer():
+    async with open_memory_cluster() as cluster:
+        assert cluster.ledger.exchange.state.root.run.scoring_cases.release == "0.7.0"
+        async with run_host(cluster, scores=(script := []), cases=script) as task:
+            script += [Score(-1.0)] * 1000
+            await cluster.add_volunteer().submit_samples()
+            await wait_until(task.done)
+        assert not cluster.state.bans
+
+
 async def test_changed_fingerprint_during_a_repeat_bans_nobody():
     scores = [FingerprintChangedError(b"a", b"b"), Score(-1.0)]
     async with open_memory_cluster() as cluster, run_host(cluster, scores=scores) as task:

@@ -294,3 +294,8 @@ def test_pending_checks_and_suspicions_continue_and_need_two_hosts():
         check_invariants(cell.state)
         suspected_count += len(old.suspicions)
     assert suspected_count
+
+
+def test_barrier_of_0_6_1_does_not_stop_this_release():
+    snapshot = msgpack.encode((*split_snapshot(CLUSTERS[0][0]), True))
+    assert not Exchange.decode_snapshot(snapshot).is_at_barrier

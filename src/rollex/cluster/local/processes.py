@@ -34,7 +34,7 @@ from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, build_replica_options, build_store_marker
 from rollex.cluster.upgrades import check_directory_is_prepared
-from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON
+from rollex.ledger.client.replica_protocol import BARRIER_REASON, LOST_DISKS_REASON
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
@@ -261,7 +261,9 @@ class LocalCluster:
         deadline_s = asyncio.get_running_loop().time() + START_TIMEOUT_S
         for cell in self.clients.cells:
             while True:
-                nodes = filter(None, await cell.ledger.get_node_statuses())
+                nodes = [*filter(None, await cell.ledger.get_node_statuses())]
+                if any(n.role == "leader" and n.waiting_reason == BARRIER_REASON for n in nodes):
+                    raise RollexError(BARRIER_REASON)
                 if sum(node.is_store_registered for node in nodes) >= REQUIRED_COPY_COUNT:
                     break
                 self.check_processes()

@@ -1,7 +1,7 @@
 """The RPC methods on a replica's port. The transport's handshake carries the wire version."""
 
 import struct
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 
 from msgspec import Struct
 
@@ -37,6 +37,9 @@ class Method(IntEnum):
     WRITE_CHECKPOINT_RECORD = 11
     # Takes a chunk index. Gives the description of the node's current snapshot, and that chunk.
     READ_SNAPSHOT_CHUNK = 12
+    # A leader proposes the entry. Every node replies with its status.
+    SET_BARRIER = 13
+    CLEAR_BARRIER = 14
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.
@@ -56,11 +59,22 @@ KEPT_BLOBS_REASON = (
 )
 STORE_BEHIND_REASON = "its blob store lacks blobs that another store has; check its link and disk"
 STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
-# A `waiting_reason` that only the operator can end.
+# Each is a `waiting_reason` that only the operator can end.
 LOST_DISKS_REASON = (
     "fewer than two ledger nodes have intact data, so continuing could roll the run back; put the "
     "lost disks back, or run `rollex ledger recover --from-survivor`"
 )
+BARRIER_REASON = (
+    "the ledger has stopped at the upgrade barrier; start it with the next release, or run "
+    "`rollex ledger prepare-upgrade --cancel`"
+)
+
+
+class BarrierState(StrEnum):
+    CLEAR = "clear"
+    APPLIED = "applied"
+    # The node's directory is one that the next release opens.
+    PREPARED = "prepared"
 
 
 class FileRead(Struct, array_like=True):
@@ -109,6 +123,8 @@ class NodeStatus(Struct, frozen=True):
     recovery_epoch: int = 0
     # The live blobs of which its store has had no verified copy for several seconds.
     overdue_blob_count: int = 0
+    # None for a node of 0.7.0, and for one that answers only status requests.
+    barrier_state: BarrierState | None = None
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""

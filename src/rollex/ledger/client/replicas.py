@@ -148,6 +148,13 @@ class LedgerClient:
                 break
         return statuses
 
+    async def request_barrier(self) -> list[NodeStatus | None]:
+        """Ask the leader once to stop at the upgrade barrier, and return every node's status."""
+        return await self._call_every_node(Method.SET_BARRIER)
+
+    async def cancel_barrier(self) -> None:
+        await self._call_every_node(Method.CLEAR_BARRIER)
+
     async def list_files(self, node_index: int) -> list[str]:
         reply = await self._nodes[node_index].call(Method.LIST_FILES, timeout_s=FILE_TIMEOUT_S)
         names: list[str] = decode_message(_get_decoder(list[str]), reply)

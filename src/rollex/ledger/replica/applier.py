@@ -18,7 +18,13 @@ from rollex.exchange.machine import Exchange
 from rollex.ledger.blob_feed import BlobFeed, FeedRequest
 from rollex.ledger.replica.divergence import Checksums
 from rollex.protocol.commands import Tick
-from rollex.protocol.envelopes import Envelope, LogCommand, Result, decode_log_command
+from rollex.protocol.envelopes import (
+    Envelope,
+    LogCommand,
+    Result,
+    decode_log_command,
+    decode_log_entry,
+)
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import Query, decode_query
 
@@ -80,6 +86,7 @@ class Report(Struct, array_like=True):
     checksums: Checksums
     # Measured by the host.
     duration_s: float = 0.0
+    is_at_barrier: bool = False
 
 
 class Applier:
@@ -112,6 +119,7 @@ class Applier:
             self._needs_tick,
             apply_time_s,
             checksums,
+            is_at_barrier=self.exchange.is_at_barrier,
         )
 
     def _apply_entries(self, job: Job) -> tuple[list[Result | None], float, Checksums]:
@@ -128,9 +136,11 @@ class Applier:
     def _apply_entry(self, entry: Entry, needs_result: bool) -> Result | None:
         if not entry.command:
             return b""
-        command = decode_log_command(entry.command)
+        command = decode_log_entry(entry.command)
         result = self.exchange.apply_entry(command, entry.time_ms)
-        if isinstance(command, Envelope) and type(command.command) is Tick:
+        if not isinstance(command, Envelope):
+            return result
+        if type(command.command) is Tick:
             self._needs_tick = result == _ENCODED_TRUE
         if not needs_result:
             return b""

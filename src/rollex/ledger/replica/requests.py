@@ -63,6 +63,12 @@ class LeaderRequests:
             self.proposed_calls[self.leader.propose(call.encoded_message)] = call
         return calls
 
+    def defer_commands(self) -> None:
+        """Have the clients of the queued commands try again later."""
+        while self._commands:
+            self._commands.popleft().responder.reply(OVERLOADED)
+        self.queued_bytes = 0
+
     def release_reads(self) -> None:
         while self._reads and self._reads[0][0] <= self.leader.confirmed_read_round:
             self._jobs.add_query(self._reads.popleft()[1])

@@ -27,6 +27,7 @@ from rollex.ledger.client.replica_protocol import (
     NOT_LEADER,
     REQUEST_DEADLINE,
     REQUEST_HEADER,
+    BarrierState,
     Method,
     NodeStatus,
 )
@@ -181,6 +182,7 @@ class _Replica:
         self._core = ReplicaCore(config, durable, chunks, random.SystemRandom(), _get_time_ms())
         self._node = self._core.node
         self._applier = applier
+        self._storage = storage
         self._has_work = asyncio.Event()
         self._persistence = Persistence(self._core, storage, self._has_work.set)
         self._peers = Peers(
@@ -209,6 +211,8 @@ class _Replica:
             Method.QUERY: lambda request: self._handle_call(request, is_query=True),
             Method.GET_NODE_STATUS: self._handle_get_status,
             Method.TRUST_DISK: self._handle_trust_disk,
+            Method.SET_BARRIER: partial(self._handle_barrier, is_set=True),
+            Method.CLEAR_BARRIER: partial(self._handle_barrier, is_set=False),
             Method.PEER_MESSAGE: self._handle_peer_message,
             Method.GET_CHECKSUMS: self._handle_get_checksums,
             Method.READ_SNAPSHOT_CHUNK: self._snapshots.handle_read_chunk,
@@ -307,6 +311,11 @@ class _Replica:
         if self._node.recovery is not None:
             _logger.warning("the operator allows recovery without an unreachable peer")
             self._node.recovery.trust_disk()
+        self._handle_get_status(request)
+
+    def _handle_barrier(self, request: Request, *, is_set: bool) -> None:
+        self._core.propose_barrier(is_set=is_set)
+        self._has_work.set()
         self._handle_get_status(request)
 
     def _handle_feed(self, request: Request) -> None:
@@ -450,7 +459,13 @@ class _Replica:
             is_store_writable=not (self._core.is_store_full or self._core.store_disk_fault),
             peer_round_trip_s=self._peers.round_trip_s,
             recovery_epoch=log.find_recovery_epoch(),
+            barrier_state=self._get_barrier_state(),
         )
+
+    def _get_barrier_state(self) -> BarrierState:
+        if self._core.is_prepared(self._storage.durable_snapshot):
+            return BarrierState.PREPARED
+        return BarrierState.APPLIED if self._core.is_at_barrier else BarrierState.CLEAR
 
     def _publish_status(self) -> None:
         status = self._build_status()

@@ -128,7 +128,9 @@ class Snapshots:
             due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
         if not core.is_snapshot_due(due_bytes):
             return
-        if leader is None or self.snapshot_bytes + core.count_log_bytes() < LARGE_STATE_BYTES:
+        is_small = self.snapshot_bytes + core.count_log_bytes() < LARGE_STATE_BYTES
+        # At the upgrade barrier, a fork delays no command.
+        if leader is None or is_small or core.is_at_barrier:
             await self._fork_snapshot()
             return
         started_at = time.monotonic()

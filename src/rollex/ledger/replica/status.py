@@ -5,6 +5,7 @@ from collections.abc import Collection
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.ledger.client.replica_protocol import (
+    BARRIER_REASON,
     KEPT_BLOBS_REASON,
     LOST_DISKS_REASON,
     STORE_BEHIND_REASON,
@@ -49,7 +50,7 @@ def describe_waiting_reason(
         return "its state machine does not answer; it may be loading a snapshot"
     if node.leader_index is None:
         return "no leader; an election needs one more node that has recovered"
-    return _describe_store(core)
+    return BARRIER_REASON if core.is_at_barrier else _describe_store(core)
 
 
 def _describe_store(core: ReplicaCore) -> str | None:
