@@ -68,3 +68,13 @@ After the upgrade, all of them passed their re-execution. `prepare-upgrade` took
 
 - A cancelled barrier leaves a snapshot that 0.6.0 refuses, so the nodes stay on 0.6.1.
 - The history check lost `--upgrade-from`, since its clients speak only one release's protocols. `tests/upgrade_check` covers the upgrade.
+
+## The barrier in every release
+
+0.7.0 dropped the command, so the fixes after it needed another barrier release, 0.7.1. The command now stays.
+
+- **The mark changed.** 0.7.0 ignores a snapshot's third element, since a node may hold 0.6.1's marked snapshot with later commands. In a rolling install, such a node
+  would install a barrier snapshot and go on. So 0.7.1 negates the format version, which 0.7.0 refuses. Only a release's own format stops it, so neither old mark stops a later release.
+- **At the barrier a leader forks** for its snapshot, even with a large state. A follower's copy could be from before the barrier, and no command waits behind the fork.
+- **Scoring cases name the release of their rules** (`SCORING_RELEASE`), not the one that stored them. Otherwise the number 0.7.1 alone would have turned off every run's cases.
+- **Format 6 is decoded directly.** `layout-format-6.json` lists its fields, and a test fails if one moves or a new one has no default.

@@ -83,10 +83,14 @@ async def fetch_samples(config_path, sample_ids):
 class UpgradeCheck:
     def __init__(self, deployment):
         self.deployment = deployment
+        output = deployment.run_program([deployment.rollex, "--version"]).stdout
+        # Such a release has no credentials for voters, and its workers must be upgraded.
+        self.is_before_0_7 = bool(re.search(r"\b0\.[0-6]\.\d", output))
         self.failures = []
         # The trainers whose events make up the current run's history, oldest first.
         self.trainer_names = []
-        self.upgraded_workers = []
+        self.outdated_workers = [*OLD_WORKERS] * self.is_before_0_7
+        self.abandoned_ids = set()
 
     def check_equal(self, description, expected, actual):
         difference = find_difference(expected, actual)
@@ -253,7 +257,7 @@ class UpgradeCheck:
         deployment.kill_servers()
 
     def prepare_live_cluster(self, barrier_rollex, missing_indexes):
-        """Only the ledger nodes change to 0.6.1, one at a time, and the others keep training."""
+        """Only the ledger nodes change their release, one at a time, and training goes on."""
         deployment = self.deployment
         deployment.rollex = barrier_rollex
         for node_index in range(len(deployment.ledger_hosts)):
@@ -272,10 +276,10 @@ class UpgradeCheck:
             shutil.rmtree(deployment.get_node_directory(node_index) / "replica")
 
     def upgrade_workers(self):
-        """Each earlier worker must exit and say what to install. It then restarts upgraded."""
+        """Each outdated worker must exit and say what to install. It then restarts upgraded."""
         deployment = self.deployment
-        running_names = [name for name in OLD_WORKERS if name not in self.upgraded_workers]
-        for name in running_names:
+        while self.outdated_workers:
+            name = self.outdated_workers.pop(0)
             process = deployment.processes[name]
             wait_until(lambda process=process: process.poll() is not None, f"the exit of {name}")
             if name not in RECORDING_WORKERS:
@@ -284,7 +288,6 @@ class UpgradeCheck:
                 outcome = ["install" in last_line.lower(), "0.7" in last_line]
                 self.check_equal("the worker is told what to install", [True, True], outcome)
             self.start_worker(name, self.invite)
-            self.upgraded_workers.append(name)
 
     def check_samples(self):
         acknowledgements = self.read_worker_events("acknowledged")
@@ -363,7 +366,7 @@ class UpgradeCheck:
         deployment = self.deployment
         answered_ids = self.read_worker_events("acknowledged") | self.read_worker_events("refused")
         outbox_ids = self.read_worker_events("finished").keys() - answered_ids.keys()
-        if not self.upgraded_workers:
+        if self.outdated_workers:
             # The upgrade ends every lease, so these samples are never acknowledged.
             self.abandoned_ids = outbox_ids
         outbox_ids = outbox_ids - self.abandoned_ids
@@ -483,8 +486,8 @@ def check_cluster(arguments, cell_count):
                 check.prepare_live_cluster(barrier_rollex, [*missing_indexes] * has_missing_nodes)
             log_message(f"upgrading at version {check.killed_version}")
             deployment.rollex = NEW_ROLLEX
-            # It gives each verifier host the credential of a voter.
-            deployment.run_command("credentials", "rotate")
+            if check.is_before_0_7:
+                deployment.run_command("credentials", "rotate")
             check.check_upgrade()
             for path in BACKUP_PATHS if arguments.scenario == "killed" else ():
                 check.check_restore(path)
@@ -499,8 +502,8 @@ def check_cluster(arguments, cell_count):
 
 def run_checks():
     parser = argparse.ArgumentParser(prog="python -m tests.upgrade_check", description=__doc__)
-    parser.add_argument("old_rollex", type=Path, help="the `rollex` program of 0.5.0 or 0.6.0")
-    parser.add_argument("barrier_rollex", type=Path, help="the `rollex` program of 0.6.1")
+    parser.add_argument("old_rollex", type=Path, help="the `rollex` program of 0.5.0 to 0.7.0")
+    parser.add_argument("barrier_rollex", type=Path, help="that of its barrier release")
     parser.add_argument("--cells", type=int, choices=(1, 2), help="default: 1, and then 2")
     parser.add_argument("--scenario", choices=SCENARIOS, default=SCENARIOS[0])
     parser.add_argument("--keep-directory", action="store_true", help="keep the data and logs")

@@ -1,6 +1,7 @@
-"""Records the directory of 0.6.0 that tests/integration/cluster/test_upgrade.py opens.
+"""Records a release's directory for tests/integration/cluster/test_upgrade.py.
 
-In a checkout of 0.6.0, run `PYTHONPATH=. python PATH/TO/create_directory.py ROLLEX_0.6.1 OUTPUT`.
+In that release's checkout, run `PYTHONPATH=. python PATH/TO/create_directory.py ROLLEX OUTPUT`,
+with the `rollex` program of its barrier release.
 The archive has a killed local cluster of two cells, its backup, and under prepared/ the replicas'
 directories after `rollex ledger prepare-upgrade`.
 """

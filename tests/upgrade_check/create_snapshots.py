@@ -1,6 +1,6 @@
-"""Records states of 0.6.0 in mid-flight, which tests/unit/exchange/test_migration.py migrates.
+"""Records states of a release in mid-flight, which the tests in tests/unit/exchange open.
 
-Run it in a checkout of 0.6.0: `PYTHONPATH=. python PATH/TO/create_snapshots.py OUTPUT.msgpack.xz`.
+Run it in its checkout: `PYTHONPATH=. python PATH/TO/create_snapshots.py OUTPUT.msgpack.xz`.
 From random histories of every command, it keeps few states that together give a value to as many
 fields as possible. The output is a list of clusters, each a list of its cells' snapshots.
 """
@@ -36,7 +36,7 @@ def collect_used_fields(value, used_fields):
 
 def iterate_candidates(seed):
     history = History(seed, ACTION_COUNT)
-    if history.upgrade_index:
+    if getattr(history, "upgrade_index", 0):
         return
     actions = history.rng.choices(history.actions, history.weights, k=ACTION_COUNT)
     for count, action in enumerate(actions, start=1):

@@ -8,11 +8,13 @@ from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.protocol.errors import ConfigError
 from rollex.storage.upgrade_barrier import needs_upgrade_barrier
+from rollex.storage.write_ahead_log import read_format_version
 
-# Release 0.6.1, which prepares the directories of 0.6.0 and earlier.
-BARRIER_COMMIT = "6127f0a5be77f717d06780b043f93db621ae4c1a"
-
-_REQUIREMENT = f'"git+file://$PWD@{BARRIER_COMMIT}"'
+# By the last log format that each prepares: the release, and its commit.
+BARRIER_RELEASES = {
+    5: ("0.6.1", "6127f0a5be77f717d06780b043f93db621ae4c1a"),
+    6: ("0.7.1", "9716ed04cb32407f1c79dd9bbbd8e528bb14f847"),
+}
 
 
 def check_directory_is_prepared(
@@ -21,10 +23,13 @@ def check_directory_is_prepared(
     """Call it before anything writes to the node. `local_directory` is that of `rollex up`."""
     if not needs_upgrade_barrier(replica_directory, load_cell_id(config)):
         return
+    format_version = max(read_format_version(replica_directory), min(BARRIER_RELEASES))
+    release, commit = BARRIER_RELEASES[min(format_version, max(BARRIER_RELEASES))]
+    requirement = f'"git+file://$PWD@{commit}"'
     if local_directory is None:
         steps = (
             "On every ledger machine, run this in a clone of the repository, and start the "
-            f"ledger:\n    {shlex.quote(sys.executable)} -m pip install {_REQUIREMENT}\n"
+            f"ledger:\n    {shlex.quote(sys.executable)} -m pip install {requirement}\n"
             "Then run this on one of them, and afterwards install this release again:\n"
             "    rollex ledger prepare-upgrade\n"
             "Only if that command has reported that this node missed the barrier, move this one "
@@ -32,11 +37,12 @@ def check_directory_is_prepared(
         )
     else:
         steps = (
-            "Run this in a clone of the repository:\n    python3 -m venv rollex-0.6.1\n"
-            f"    rollex-0.6.1/bin/pip install {_REQUIREMENT}\n    rollex-0.6.1/bin/rollex ledger "
-            f"prepare-upgrade --config {shlex.quote(str(local_directory))}"
+            f"Run this in a clone of the repository:\n    python3 -m venv rollex-{release}\n"
+            f"    rollex-{release}/bin/pip install {requirement}\n"
+            f"    rollex-{release}/bin/rollex ledger prepare-upgrade "
+            f"--config {shlex.quote(str(local_directory))}"
         )
     raise ConfigError(
-        f"{replica_directory} has the log of an earlier release, which 0.6.1 must prepare for this "
-        f"one. Nothing was changed. {steps}"
+        f"{replica_directory} has the log of an earlier release, which {release} must prepare for "
+        f"this one. Nothing was changed. {steps}"
     )

@@ -1,4 +1,4 @@
-"""Recognizes a directory that 0.6.1 has prepared (journal/upgrade-barrier.md). It only reads."""
+"""Recognizes a directory that an earlier release has prepared (journal/upgrade-barrier.md)."""
 
 from pathlib import Path
 
@@ -8,12 +8,12 @@ from rollex.storage.disk import Disk
 from rollex.storage.snapshot_files import SnapshotFiles
 from rollex.storage.write_ahead_log import WriteAheadLog, has_earlier_format
 
-# Of the MessagePack array (5, state, True). A snapshot from before the barrier has two elements.
-_BARRIER_SNAPSHOT_PREFIX = b"\x93\x05"
+# Of the MessagePack arrays (5, state, True) of 0.6.1 and (-6, state) of 0.7.1.
+_BARRIER_SNAPSHOT_PREFIXES = (b"\x93\x05", b"\x92\xfa")
 
 
 def needs_upgrade_barrier(directory: Path, cluster_id: bytes) -> bool:
-    """Return whether only an earlier release can bring the state in `directory` up to date."""
+    """Return whether only an earlier release can apply the log in `directory`. It only reads."""
     # A store checks while its replica runs, which may replace the earlier files meanwhile.
     return (
         has_earlier_format(directory)
@@ -35,4 +35,4 @@ def _is_at_barrier(directory: Path, cluster_id: bytes) -> bool:
         chunk = SnapshotFiles(directory, Disk()).read_chunk(state.snapshot, 0)
     except CorruptDataError:
         return False
-    return chunk.startswith(_BARRIER_SNAPSHOT_PREFIX)
+    return chunk.startswith(_BARRIER_SNAPSHOT_PREFIXES)

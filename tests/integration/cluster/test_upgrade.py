@@ -2,9 +2,9 @@
 
 The run of 0.4.0 has an archived page, a ban with evidence and 640 verified samples that are not
 consumed. Its last step, two invites, a revocation and a second ban follow the nodes' snapshots.
-The run of 0.6.0 has two cells, and comes from tests/upgrade_check/create_directory.py. In each
-archive, prepared/ has the replicas' directories after `rollex ledger prepare-upgrade`, and
-expected.json the output of that release's commands.
+The runs of 0.6.0 and 0.7.0 have two cells, and come from tests/upgrade_check/create_directory.py.
+In each archive, prepared/ has the replicas' directories after `rollex ledger prepare-upgrade`,
+and expected.json the output of that release's commands.
 """
 
 import contextlib
@@ -22,7 +22,7 @@ from rollex.cluster.config.writer import update_config_file
 from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.provisioning.directories import create_local_cluster
-from rollex.cluster.upgrades import BARRIER_COMMIT
+from rollex.cluster.upgrades import BARRIER_RELEASES
 from tests.support.cluster import (
     SYNTHETIC_RUN,
     run_rollex,
@@ -32,7 +32,7 @@ from tests.support.cluster import (
 )
 from tests.support.scenario import poll_until
 
-# The archive of 0.6.0 has its own rollex.toml.
+# The later archives have their own rollex.toml.
 RUN_OF_0_4_0 = SYNTHETIC_RUN | {
     "run.policy": {"name": "synthetic", "options": {"median_tokens": 2}},
     "run.min_batch_samples": 256,
@@ -40,7 +40,7 @@ RUN_OF_0_4_0 = SYNTHETIC_RUN | {
     "verifier.process_count": 1,
     "ledger.marker_directory": "markers",
 }
-each_release = pytest.mark.parametrize("release", ["0.4.0", "0.6.0"])
+each_release = pytest.mark.parametrize("release", ["0.4.0", "0.6.0", "0.7.0"])
 
 
 @pytest.fixture
@@ -113,7 +113,7 @@ async def test_prepared_directory_opens_whole(directory, expected):
 
 
 @each_release
-async def test_unprepared_directory_is_refused_unchanged(directory):
+async def test_unprepared_directory_is_refused_unchanged(directory, release):
     prepare_nodes(directory, "ledger-0")
     files = read_files(directory)
 
@@ -121,7 +121,7 @@ async def test_unprepared_directory_is_refused_unchanged(directory):
         flags = ["--data-dir", directory] if command == ["up"] else ["--index=1", "-c", directory]
         result = await run_rollex(*command, *flags, exit_code=2)
 
-        assert BARRIER_COMMIT in result.stderr
+        assert BARRIER_RELEASES[6 if release == "0.7.0" else 5][1] in result.stderr
         assert "rollex ledger prepare-upgrade" in result.stderr
         assert read_files(directory) == files
 
@@ -143,7 +143,8 @@ async def test_node_that_missed_the_barrier_recovers_with_its_own_store(director
 
 def test_documents_name_the_commit_of_the_barrier_release():
     for name in ("CHANGELOG.md", "docs/reference/operations.md"):
-        assert BARRIER_COMMIT in (Path(__file__).parents[3] / name).read_text(encoding="utf-8")
+        text = (Path(__file__).parents[3] / name).read_text(encoding="utf-8")
+        assert all(commit in text for _, commit in BARRIER_RELEASES.values())
 
 
 @each_release
