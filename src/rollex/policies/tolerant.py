@@ -181,7 +181,7 @@ def _find_best_token(
     while top_p < 1:
         may_precede = log_probabilities > log_probabilities[token_id] - 2 * slack
         may_precede[token_id] = False
-        if np.exp(log_probabilities[may_precede]).sum() < top_p * math.exp(-slack):
+        if _compute_log_mass(log_probabilities[may_precede]) < math.log(top_p) - slack:
             break
         candidate_ids = np.flatnonzero(log_probabilities > log_probabilities[token_id])
         if not len(candidate_ids):
@@ -196,10 +196,20 @@ def _measure_margin(
     """Return by how much `token_id` loses in the most favorable nucleus that `slack` allows."""
     if top_p < 1:
         must_precede = log_probabilities > log_probabilities[token_id] + 2 * slack
-        if np.exp(log_probabilities[must_precede]).sum() * math.exp(-slack) >= top_p:
+        if _compute_log_mass(log_probabilities[must_precede]) - slack >= math.log(top_p):
             return math.inf
-    best_id = _find_best_token(log_probabilities, scores, top_p, slack)
-    return 0.0 if best_id is None else float(scores[best_id] - scores[token_id])
+    if (best_id := _find_best_token(log_probabilities, scores, top_p, slack)) is not None:
+        return float(scores[best_id] - scores[token_id])
+    # Any of these may be the most probable token, which is in every nucleus.
+    may_be_first = log_probabilities >= log_probabilities.max() - 2 * slack
+    return float(scores[may_be_first].min() - scores[token_id])
+
+
+def _compute_log_mass(log_probabilities: _Values) -> float:
+    """At a low temperature, the probabilities themselves underflow to 0."""
+    if (largest := float(log_probabilities.max(initial=-math.inf))) == -math.inf:
+        return largest
+    return largest + math.log(np.exp(log_probabilities - largest).sum())
 
 
 def _score_tokens(

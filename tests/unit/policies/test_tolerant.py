@@ -128,3 +128,17 @@ def test_noise_of_selected_tokens_equals_that_of_the_whole_vocabulary():
     token_ids = np.array([[0, 15, 16, 151_935], [99_999, 3, 3, 17]])
     expected = [tolerant.draw_noise(-5, step, 151_936)[row] for step, row in enumerate(token_ids)]
     assert np.array_equal(tolerant.draw_token_noise(-5, token_ids), expected)
+
+
+@pytest.mark.parametrize("temperature", [1e-30, 1e-6, 1e-4, 1e-2])
+@pytest.mark.parametrize("top_p", [1e-6, 0.5, 0.95, 0.9999, 1.0])
+@pytest.mark.parametrize("runner_up_gap", [0.0, 0.0005, 0.05, 3.0])
+def test_a_pasted_token_is_a_mismatch_at_a_low_temperature(temperature, top_p, runner_up_gap):
+    request = GenerationRequest("", 3, SamplingParameters(1, temperature, top_p))
+    logits = np.array([[0.0, -runner_up_gap, -1.0, -5.0]], np.float32)
+    scaled = logits[0].astype(np.float64) / temperature
+    pasted = create_generation([2], [scaled[2] - np.logaddexp.reduce(scaled)])
+    assert classify_generation(pasted, logits, request) is Agreement.MISMATCH
+    for drift in np.random.default_rng(0).uniform(-0.0004, 0.0004, (20, 1, 4)):
+        honest = sample_steps(logits + drift, request)
+        assert classify_generation(honest, logits, request) is Agreement.MATCH
