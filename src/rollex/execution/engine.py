@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache, partial
+from inspect import signature
 from typing import TypeVar
 
 from msgspec import msgpack
@@ -29,7 +30,8 @@ from rollex.policies.interface import (
     can_switch_versions,
     uses_position_seeds,
 )
-from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
+from rollex.policies.stop_strings import remove_stop_string
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import (
     FinishReason,
@@ -44,6 +46,8 @@ from rollex.protocol.run import PluginSpec, SamplingParameters
 T = TypeVar("T")
 
 _ONE_VERSION_DETAIL = "the sample has several segments, but the policy generates on one version"
+# After a slower score, a worker assumes that another text scores differently.
+_MAX_REPEATED_SCORING_S = 1.0
 
 
 class Engine:
@@ -59,6 +63,10 @@ class Engine:
         self._validating_policy = policy if isinstance(policy, ValidatingPolicy) else None
         self._reasoning_policy = policy if isinstance(policy, ReasoningPolicy) else None
         self._continuing_policy = policy if isinstance(policy, ContinuingPolicy) else None
+        self._decode_until_stop: Callable[..., tuple[str, str]] | None = None
+        if self._continuing_policy is not None:
+            decode = self._continuing_policy.decode_continuation
+            self._decode_until_stop = decode if "stop" in signature(decode).parameters else None
         self._checking_policy = policy if isinstance(policy, RequestCheckingPolicy) else None
         self._stepwise_policy = policy if isinstance(policy, StepwisePolicy) else None
         self._uses_position_seeds = uses_position_seeds(policy)
@@ -164,7 +172,8 @@ class Engine:
 
     def score_payload(self, job: Job, payload: bytes) -> Score | Failure:
         try:
-            generation = decode_payload(payload).generation
+            decoded = decode_payload(payload)
+            generation = decoded.generation
             if job.is_trusted:
                 return self._score_generation(job, generation)
             if generation.segments and not self._may_have_segments(job):
@@ -181,7 +190,7 @@ class Engine:
             elif generation.observations:
                 detail = "the sample has observations, but its problem has no tool"
                 return Failure(detail, is_impossible=True)
-            return self._score_generation(job, generation)
+            return self._score_generation(job, generation, reported_score=decoded.score)
         except Exception as error:
             return build_failure(error)
 
@@ -190,7 +199,7 @@ class Engine:
         try:
             if self.environment is None or job.problem.reference is None:
                 return encode_payload(Payload(generation, None))
-            score = self._score_generation(job, generation)
+            score = self._score_generation(job, generation, is_reported=True)
             return encode_payload(Payload(generation, score.value, score.is_exact))
         except Exception as error:
             return build_failure(error)
@@ -213,17 +222,23 @@ class Engine:
             raise ValueError("the runner was started without an environment")
         return _load_scorer(job.encoded_environment) if job.encoded_environment else self._scorer
 
-    def _score_generation(self, job: Job, generation: Generation) -> Score:
-        transcript = None
+    def _score_generation(
+        self,
+        job: Job,
+        generation: Generation,
+        *,
+        reported_score: float | None = None,
+        is_reported: bool = False,
+    ) -> Score:
+        """A verifier passes the `reported_score` of a worker, and a worker `is_reported`."""
+        transcript, episode = None, generation
         if generation.observations:
             merged_ids, _ = generation.merge_observations()
             transcript = self.policy.decode_tokens(replace(generation, token_ids=merged_ids))
             # The final text is of the last turn, so a tool's output is never the answer.
-            generation = replace(
-                generation, token_ids=generation.split_turns()[-1], observations=()
-            )
+            generation = _select_last_turn(generation)
         completion = self.policy.decode_tokens(generation)
-        get_final_text = partial(self._decode_final_text, generation, completion)
+        get_turn_text = partial(self._decode_final_text, generation, completion)
         texts = self._decode_continuation(job.problem.prompt, generation, completion)
         # A stored sample may come from a worker of 0.5.0, which decoded without the prompt.
         # The release that banned for one had compared both texts.
@@ -231,12 +246,22 @@ class Engine:
             job.position_seeds is None
             and not job.is_evidence
             and texts is not None
-            and texts != (completion, get_final_text())
+            and texts != (completion, get_turn_text())
         )
         if texts is not None:
-            completion, get_final_text = texts[0], partial(str, texts[1])
+            completion, get_turn_text = texts[0], partial(str, texts[1])
+        get_final_text = partial(self._derive_final_text, job, episode, completion, get_turn_text)
         completion = completion if transcript is None else transcript
-        score = self._select_scorer(job)(expand_problem(job.problem), completion, get_final_text)
+        score_text = partial(self._select_scorer(job), expand_problem(job.problem), completion)
+        started_at = time.monotonic()
+        score = score_text(get_final_text)
+        # Workers and verifiers of 0.7.0 score the last turn's text, with its stop string.
+        is_disputed = reported_score is not None and not _are_equal(reported_score, score.value)
+        if (is_disputed or is_reported) and score.is_exact and not has_other_text:
+            is_slow = is_reported and time.monotonic() - started_at > _MAX_REPEATED_SCORING_S
+            has_other_text = get_final_text() != get_turn_text() and (
+                is_slow or not _gives_score(partial(score_text, get_turn_text), score)
+            )
         if has_other_text:
             score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.
@@ -248,6 +273,25 @@ class Engine:
             # A NumPy scalar cannot be sent to the parent process.
             score = replace(score, components={k: float(v) for k, v in score.components.items()})
         return score if type(score.value) is float else replace(score, value=float(score.value))
+
+    def _derive_final_text(
+        self, job: Job, episode: Generation, completion: str, get_turn_text: Callable[[], str]
+    ) -> str:
+        """Return the last turn's text that is outside reasoning and precedes a stop string.
+
+        `completion` is that turn, and `get_turn_text` takes it for the first one.
+        """
+        stop, turn = (job.sampling or self._sampling).stop, episode
+        if episode.finish_reason is FinishReason.LENGTH:
+            return ""
+        if episode.observations and job.problem.tool is not None:
+            rules = Episode(self.policy, job.problem.tool, *self._build_requests([job]))
+            if delimiter := rules.find_inherited_delimiter(episode):
+                return remove_stop_string(strip_reasoning(delimiter + completion), stop)
+            turn = _select_last_turn(episode)
+        if stop and self._decode_until_stop is not None:
+            return self._decode_until_stop(job.problem.prompt, turn, stop=stop)[1]
+        return remove_stop_string(get_turn_text(), stop)
 
     def _decode_continuation(
         self, prompt: str, generation: Generation, completion: str
@@ -299,6 +343,22 @@ def load_job_environment(encoded_environment: bytes) -> Environment:
 @lru_cache(maxsize=256)
 def _load_scorer(encoded_environment: bytes) -> Scorer:
     return bind_scorer(load_job_environment(encoded_environment))
+
+
+def _select_last_turn(episode: Generation) -> Generation:
+    return replace(episode, token_ids=episode.split_turns()[-1], observations=())
+
+
+def _are_equal(first_score: float, second_score: float) -> bool:
+    return abs(first_score - second_score) <= SCORE_TOLERANCE
+
+
+def _gives_score(compute_score: Callable[[], Score], expected: Score) -> bool:
+    try:
+        score = compute_score()
+    except Exception:
+        return False
+    return score.is_exact and _are_equal(score.value, expected.value)
 
 
 def _run_batch(

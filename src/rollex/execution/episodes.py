@@ -13,6 +13,7 @@ from rollex.protocol.errors import ConfigError, RollexError
 from rollex.protocol.limits import MAX_OBSERVATION_COUNT
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation, Observation
+from rollex.protocol.reasoning import find_last_delimiter
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.seeds import PositionSeeds
 
@@ -70,6 +71,21 @@ class Episode:
         if reported.finish_reason != expected.finish_reason:
             return f"finish_reason is {reported.finish_reason}; expected {expected.finish_reason}"
         return None
+
+    def find_inherited_delimiter(self, generation: Generation) -> str:
+        """Return the last delimiter of reasoning before the last turn, if that turn has none.
+
+        The model and the chat template can start and end reasoning, and a tool's output cannot.
+        """
+        *earlier_turns, last_turn = (turn.tolist() for turn in generation.split_turns())
+        policy, prompt, role = self._policy, self._request.prompt, self._tool.role
+        if find_last_delimiter(policy.decode_turn(last_turn)):
+            return ""
+        for turn in reversed(earlier_turns):
+            template_ids = policy.encode_observation(prompt, turn, "", role) if role else []
+            if delimiter := find_last_delimiter(policy.decode_turn(turn + template_ids)):
+                return delimiter
+        return ""
 
     def _answer_turn(
         self, turns: list[list[int]], length: int, finish_reason: FinishReason

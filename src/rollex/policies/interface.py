@@ -260,7 +260,10 @@ class ContinuingPolicy(Protocol):
     """For a policy whose text depends on the prompt, through a chat template or a tokenizer."""
 
     def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
-        """Return what `decode_tokens` and `decode_final_text` would if they knew `prompt`."""
+        """Return what `decode_tokens` and `decode_final_text` would if they knew `prompt`.
+
+        With a parameter `stop`, it also gets the stop strings, and omits them from the final text.
+        """
 
 
 def uses_position_seeds(policy: object) -> bool:

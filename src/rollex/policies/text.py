@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from rollex.policies.interface import GenerationRequest
+from rollex.policies.stop_strings import remove_stop_string
 from rollex.policies.tolerant import find_impossibility, find_invalid_value, has_stop_string
 from rollex.protocol.payloads import Generation
 from rollex.protocol.prompts import Message, decode_conversation, get_content
@@ -105,7 +106,9 @@ class TextPolicy:
     def decode_final_text(self, generation: Generation) -> str:
         return strip_reasoning(self._decode_with_delimiters(generation))
 
-    def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
+    def decode_continuation(
+        self, prompt: str, generation: Generation, stop: Sequence[str] = ()
+    ) -> tuple[str, str]:
         generation, decode_text = self._remove_stop_token(generation), self._tokenizer.decode_text
         indentation = ""
         # SentencePiece drops the first space of a text, which after a line break is indentation.
@@ -114,7 +117,7 @@ class TextPolicy:
             first_ids = generation.token_ids[:1].tolist()
             separated = f"{decode_text(end_ids)} {decode_text(first_ids)}"
             indentation = " " * (decode_text(end_ids + first_ids) == separated)
-        text = indentation + self._decode_with_delimiters(generation)
+        text = indentation + self._decode_until_stop(generation, stop)
         final_text = strip_reasoning(find_open_delimiter(self._render_prompt_end(prompt)) + text)
         return indentation + self.decode_tokens(generation), final_text
 
@@ -137,6 +140,16 @@ class TextPolicy:
         ):
             return generation
         return replace(generation, token_ids=generation.token_ids[:-1])
+
+    def _decode_until_stop(self, generation: Generation, stop: Sequence[str]) -> str:
+        """A stop string may contain a control token, so those are removed after the cut."""
+        token_ids, decode_text = generation.token_ids.tolist(), self._tokenizer.decode_text
+        whole_text = decode_text(token_ids) if stop else ""
+        if (text := remove_stop_string(whole_text, stop)) == whole_text:
+            return self._decode_with_delimiters(generation)
+        for token_id in sorted(self._tokenizer.control_ids.intersection(token_ids)):
+            text = text.replace(decode_text([token_id]), "")
+        return text
 
     def _decode_with_delimiters(self, generation: Generation) -> str:
         is_text = ~np.isin(generation.token_ids, list(self._tokenizer.control_ids))

@@ -11,6 +11,7 @@ _DELIMITERS = {
 }
 _START = re.compile("|".join(map(re.escape, _DELIMITERS)))
 _END = re.compile("|".join(map(re.escape, _DELIMITERS.values())))
+_DELIMITER = re.compile(f"{_START.pattern}|{_END.pattern}")
 # A start that begins a line or a turn, unlike one that an instruction mentions.
 _OPENING = re.compile(rf"(?:\n|\|>|(?i:assistant)\W{{0,2}})\s*({_START.pattern})")
 
@@ -29,6 +30,15 @@ def find_open_delimiter(prompt: str) -> str:
     text = prompt.removesuffix("<|message|>").rstrip()
     openings = _OPENING.findall(_END.split(prompt)[-1])
     return next(filter(text.endswith, _DELIMITERS), openings[-1] if openings else "")
+
+
+def find_last_delimiter(text: str) -> str:
+    """Return the last start or end of a reasoning section in `text`, or ""."""
+    return str(["", *_DELIMITER.findall(text)][-1])
+
+
+def is_reasoning_end(delimiter: str) -> bool:
+    return delimiter in _DELIMITERS.values()
 
 
 def is_delimiter_token(token: str) -> bool:
