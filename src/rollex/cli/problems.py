@@ -28,7 +28,7 @@ def check_problem_file(
 ) -> None:
     """Load a problem file as the learner would, without a cluster, and report skipped rows."""
     from rollex.cluster.config.schema import parse_assignments
-    from rollex.environments import iterate_problems, load_environment
+    from rollex.environments import iterate_new_problems
     from rollex.protocol.run import PluginSpec, encode_problems
 
     logging.basicConfig(format="%(message)s")
@@ -37,7 +37,7 @@ def check_problem_file(
     spec = PluginSpec(environment_name or _detect_environment(path), values)
     problem_count = total_bytes = max_bytes = 0
     first_prompt = ""
-    for problem in iterate_problems(load_environment(spec)):
+    for problem in iterate_new_problems(spec):
         size = len(encode_problems([problem]))
         problem_count, total_bytes = problem_count + 1, total_bytes + size
         max_bytes, first_prompt = max(max_bytes, size), first_prompt or problem.prompt

@@ -1,13 +1,14 @@
 """Environments: problems and their scorers, loaded by entry point."""
 
 import inspect
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
 from rollex.environments.interface import Environment, Score, StreamingEnvironment
-from rollex.plugins import load_plugin
-from rollex.protocol.run import PluginSpec, Problem
+from rollex.environments.tools import check_tool_options
+from rollex.plugins import check_option_types, load_plugin
+from rollex.protocol.run import MIX_ENVIRONMENT_NAME, PluginSpec, Problem
 
 # Takes a problem, a completion, and a function that returns the completion's final text.
 Scorer = Callable[[Problem, str, Callable[[], str]], Score]
@@ -19,10 +20,31 @@ def load_environment(spec: PluginSpec) -> Environment:
     return environment
 
 
+def check_environment_options(spec: PluginSpec) -> None:
+    """Raise `PluginError` if an option of a new `spec`, or of one of its sets, has another type."""
+    if spec.name != MIX_ENVIRONMENT_NAME:
+        check_option_types("rollex.environments", spec)
+        return
+    # The mix's constructor reports a malformed set.
+    for entry in spec.options.values():
+        match entry:
+            case {"name": str(name), "options": dict(options)}:
+                check_environment_options(PluginSpec(name, options))
+
+
 def iterate_problems(environment: Environment) -> Iterable[Problem]:
     if isinstance(environment, StreamingEnvironment):
         return environment.iterate_problems()
     return environment.load_problems()
+
+
+def iterate_new_problems(spec: PluginSpec) -> Iterator[Problem]:
+    """Yield the problems of a `spec` that no run has yet, after the checks of its options."""
+    check_environment_options(spec)
+    for problem in iterate_problems(load_environment(spec)):
+        if problem.tool is not None:
+            check_tool_options(problem.tool)
+        yield problem
 
 
 def bind_scorer(environment: Environment) -> Scorer:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollex.environments import iterate_problems, load_environment
+from rollex.environments import iterate_new_problems, load_environment
 from rollex.environments.interface import ResumableEnvironment
 from rollex.environments.mix import MixEnvironment
 from rollex.environments.references import SpooledProblems, get_location, spool_problems
@@ -37,7 +37,7 @@ class ProblemFiles(NamedTuple):
 
 
 def load_problems(spec: PluginSpec) -> SpooledProblems:
-    problems = spool_problems(iterate_problems(load_environment(spec)))
+    problems = spool_problems(iterate_new_problems(spec))
     if not problems:
         raise RefusedError(Reason.MALFORMED, f"{spec.name} has no problems")
     return problems

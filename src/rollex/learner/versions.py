@@ -17,6 +17,7 @@ from rollex.learner.deferred_checkpoints import (
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.plugins import check_option_types
 from rollex.protocol.cells import CELL_TIMEOUT_MS
 from rollex.protocol.commands import Resumption
 from rollex.protocol.errors import Reason, RefusedError
@@ -54,6 +55,7 @@ class VersionChain:
         create_initial_state: Callable[[], TrainerState],
     ) -> None:
         """A restart point that the operator has chosen replaces `create_initial_state`."""
+        await asyncio.to_thread(check_option_types, "rollex.policies", settings.policy)
         start = await self._fetch_start()
         while True:
             if start:

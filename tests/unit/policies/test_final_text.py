@@ -61,7 +61,8 @@ def score_turns(policy, environment, turns, tool=None, stop=(), reported_score=N
     job = Job(1, 1, Problem("a", "b", tool and PluginSpec("echo")), 0, position_seeds=SEEDS)
     payload = encode_payload(Payload(build_generation(policy, turns, tool), reported_score))
     engine = Engine(policy, environment, SamplingParameters(200, stop=stop))
-    assert isinstance(score := engine.score_payload(job, payload), Score), score
+    score = engine.score_payload(job, payload)
+    assert isinstance(score, Score), score
     return score
 
 

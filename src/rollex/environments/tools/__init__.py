@@ -6,7 +6,7 @@ from typing import Protocol, runtime_checkable
 
 from msgspec import msgpack
 
-from rollex.plugins import load_plugin
+from rollex.plugins import check_option_types, load_plugin
 from rollex.protocol.run import PluginSpec
 
 
@@ -41,6 +41,16 @@ class MachineCheckingTool(Protocol):
 def load_tool(spec: PluginSpec) -> Tool:
     """Return the tool that `spec` names, or raise `PluginError`. Episodes share the instance."""
     return _load_encoded_tool(msgpack.encode(spec))
+
+
+def check_tool_options(spec: PluginSpec) -> None:
+    """Raise `PluginError` if an option of a new `spec` has another type than its parameter."""
+    _check_encoded_options(msgpack.encode(spec))
+
+
+@lru_cache(maxsize=256)
+def _check_encoded_options(encoded_spec: bytes) -> None:
+    check_option_types("rollex.tools", msgpack.decode(encoded_spec, type=PluginSpec))
 
 
 @lru_cache(maxsize=256)
