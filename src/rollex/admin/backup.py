@@ -100,7 +100,7 @@ async def _attempt_backup(
     intact_names: Container[str],
     kept_count: int | None,
     skipped_indexes: Sequence[int],
-    preserve_previous: Callable[[State], None],
+    preserve_previous: Callable[[State, list[State]], None],
     keeps_suspicions: bool,
 ) -> list[State]:
     # `rollex run new` may have ended the run of an earlier attempt.
@@ -129,7 +129,7 @@ async def _complete_backup(
     intact_names: Container[str],
     kept_count: int | None,
     skipped_indexes: Sequence[int],
-    preserve_previous: Callable[[State], None],
+    preserve_previous: Callable[[State, list[State]], None],
     start: RecordBackup,
     keeps_suspicions: bool,
 ) -> list[State]:
@@ -147,7 +147,7 @@ async def _complete_backup(
     completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states, deleted_digests=deleted_digests)
-    await asyncio.to_thread(preserve_previous, state)
+    await asyncio.to_thread(preserve_previous, state, remote_states)
     record_copy = partial(_record_progress, clients, replace(start, is_copied=True))
     await copy_to_backup(
         clients, [state, *remote_states], path, payloads, record_copy, intact_names

@@ -14,11 +14,14 @@ from rollex.cluster.clients import Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, STORE_DIRECTORY_NAME
-from rollex.exchange.backups import begin_restored_run
+from rollex.exchange.backups import (
+    RESTORED_RUN_ID_PREFIX_BYTES,
+    begin_restored_run,
+    compute_restored_run_id,
+)
 from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State
 from rollex.ledger.replica.restored_state import write_pending_snapshot
-from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import ConfigError, CorruptDataError, RefusedError, RollexError
 from rollex.storage.blob_batch import Blob
 from rollex.storage.disk import Disk
@@ -27,8 +30,6 @@ from rollex.storage.pack_writer import MAX_GROUP_BYTES, PackWriter
 from rollex.storage.replica_storage import ReplicaStorage
 from rollex.storage.snapshot_files import CHUNK_BYTES
 
-_RUN_ID_BYTES = 16
-_RANDOM_BYTES = 12
 # The epoch skips one to two times this, so that it matches no learner of a lost run.
 _MIN_SKIPPED_EPOCHS = 2**32
 
@@ -83,8 +84,8 @@ def _restore_states(
     if config.cell_index >= cell_count:
         raise ConfigError(f"the backup lacks cell {config.cell_index}; start it with no data")
     # The ID ends with a checksum of the backup, so that cells cannot be restored from two.
-    prefix = secrets.token_bytes(_RANDOM_BYTES) if run_id is None else run_id[:_RANDOM_BYTES]
-    checked_run_id = (prefix + compute_digest(prefix + encoded_states[0]))[:_RUN_ID_BYTES]
+    random_bytes = secrets.token_bytes(RESTORED_RUN_ID_PREFIX_BYTES) if run_id is None else run_id
+    checked_run_id = compute_restored_run_id(random_bytes, encoded_states[0])
     if run_id not in (None, checked_run_id):
         raise ConfigError("--run-id is mistyped, or cell 0 was restored from another backup")
     state, *remote_states = (Exchange.decode_snapshot(data).state for data in encoded_states)

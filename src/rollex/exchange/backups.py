@@ -16,11 +16,14 @@ from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, re
 from rollex.exchange.root.state import RootState
 from rollex.exchange.runs import follow_series
 from rollex.exchange.state import State
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.cells import MIN_SKIPPED_WORKER_IDS, WORKER_IDS_PER_CELL, CellReport, RunSeries
 from rollex.protocol.commands import ReportCell
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.records import UndecidedCause
 
+RESTORED_RUN_ID_PREFIX_BYTES = 12
+_RUN_ID_BYTES = 16
 _SKIPPED_WORKER_IDS = range(MIN_SKIPPED_WORKER_IDS, 1_000_000)
 _MAX_SKIPPED_WORKER_IDS = WORKER_IDS_PER_CELL * 9 // 10
 
@@ -53,6 +56,12 @@ def reduce_to_backup(
     root.audit_versions = list_audit_versions(cell)
     retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
     update_file_use(state)
+
+
+def compute_restored_run_id(random_bytes: bytes, encoded_root: bytes) -> bytes:
+    """Return a prefix of `random_bytes` and a checksum, which identifies the restored backup."""
+    prefix = random_bytes[:RESTORED_RUN_ID_PREFIX_BYTES]
+    return (prefix + compute_digest(prefix + encoded_root))[:_RUN_ID_BYTES]
 
 
 def begin_restored_run(
