@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Container, Iterator, Sequence, Set
 from functools import partial
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from rollex.admin.backup_file import (
     open_backup_writer,
     verify_blob_files,
 )
+from rollex.admin.backup_losses import describe_losses
 from rollex.admin.cells import call_cells, list_cell_indexes, update_cell
 from rollex.admin.checkpoint_record import write_checkpoint_record
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
@@ -25,7 +27,8 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.exchange.abandonment import list_cell_batches, remove_cells
-from rollex.exchange.backups import reconcile_cell, reduce_to_backup
+from rollex.exchange.backup_losses import reduce_to_intact_backup
+from rollex.exchange.backups import reconcile_cell
 from rollex.exchange.cell.batches.seals import get_batch
 from rollex.exchange.cell.verification.checks import list_lasting_checks
 from rollex.exchange.machine import Exchange
@@ -45,8 +48,19 @@ DEFAULT_KEPT_BACKUP_COUNT = 24
 MAX_ATTEMPTS = 5
 MAX_READ_BYTES = 32 * 2**20
 READ_TIMEOUT_S = 120.0
+# A blob that the ledger lists and no store holds in this many attempts was lost, not deleted.
+_LOST_BLOB_ATTEMPT_COUNT = 2
+
+_PreservePrevious = Callable[[State, list[State], Set[bytes]], None]
 
 _logger = logging.getLogger(__name__)
+
+
+class MissingBlobsError(SourceChangedError):
+    def __init__(self, digests: list[bytes]) -> None:
+        others = f" and {len(digests) - 1} others" if len(digests) > 1 else ""
+        super().__init__(f"no store holds blob {digests[0].hex()}{others}")
+        self.digests = digests
 
 
 async def write_backup(
@@ -62,8 +76,7 @@ async def write_backup(
     stands for that of the previous backup, and at least DEFAULT_KEPT_BACKUP_COUNT. In the backup,
     the cells of `skipped_indexes` are abandoned.
     """
-    if unknown_indexes := set(skipped_indexes) - set(range(1, len(clients.cells))):
-        raise ConfigError(f"--skip-cell is {min(unknown_indexes)}; expected a listed cell above 0")
+    check_skipped_indexes(clients, skipped_indexes)
     # Name a cell that is down before any work is done.
     positions = await call_cells(
         clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S), skipped_indexes
@@ -85,12 +98,15 @@ async def write_backup(
             skipped_indexes,
             preserve,
         )
+        miss_counts, lost_digests = Counter[bytes](), set[bytes]()
         for index in range(MAX_ATTEMPTS - 1):
             try:
-                return await attempt_backup(index < MAX_ATTEMPTS // 2)
+                return await attempt_backup(index < MAX_ATTEMPTS // 2, lost_digests)
             except SourceChangedError as error:
                 _logger.warning("starting again: %s", error)
-        return await attempt_backup(False)
+                miss_counts.update(error.digests if isinstance(error, MissingBlobsError) else ())
+                lost_digests = {d for d, n in miss_counts.items() if n >= _LOST_BLOB_ATTEMPT_COUNT}
+        return await attempt_backup(False, lost_digests)
 
 
 async def _attempt_backup(
@@ -100,8 +116,9 @@ async def _attempt_backup(
     intact_names: Container[str],
     kept_count: int | None,
     skipped_indexes: Sequence[int],
-    preserve_previous: Callable[[State, list[State]], None],
+    preserve_previous: _PreservePrevious,
     keeps_suspicions: bool,
+    lost_digests: Set[bytes],
 ) -> list[State]:
     # `rollex run new` may have ended the run of an earlier attempt.
     for cell in clients.cells:
@@ -119,6 +136,7 @@ async def _attempt_backup(
             preserve_previous,
             start,
             keeps_suspicions,
+            lost_digests,
         )
 
 
@@ -129,9 +147,10 @@ async def _complete_backup(
     intact_names: Container[str],
     kept_count: int | None,
     skipped_indexes: Sequence[int],
-    preserve_previous: Callable[[State, list[State]], None],
+    preserve_previous: _PreservePrevious,
     start: RecordBackup,
     keeps_suspicions: bool,
+    lost_digests: Set[bytes],
 ) -> list[State]:
     state, *remote_states = await _copy_states(config, clients, start.backup_id, skipped_indexes)
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
@@ -146,12 +165,15 @@ async def _complete_backup(
     kept_count = kept_count or max(start.kept_count, state.root.kept_backup_count)
     completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)
-    reduce_to_backup(state, remote_states, deleted_digests=deleted_digests)
-    await asyncio.to_thread(preserve_previous, state, remote_states)
+    losses = reduce_to_intact_backup([state, *remote_states], deleted_digests, lost_digests)
+    payloads |= losses.replacement_blobs
+    await asyncio.to_thread(preserve_previous, state, remote_states, lost_digests)
     record_copy = partial(_record_progress, clients, replace(start, is_copied=True))
     await copy_to_backup(
         clients, [state, *remote_states], path, payloads, record_copy, intact_names
     )
+    for description in describe_losses([state, *remote_states], losses):
+        _logger.warning("this backup lacks what no store holds: %s", description)
     try:
         await _record_progress(clients, completion)
     except RollexError as error:
@@ -181,15 +203,26 @@ async def _copy_states(
         for index in indexes[1:]:
             reconcile_cell(state, states[index], index, cells[index].gateway_urls)
 
+    reconcile_cells()
+    if skipped_indexes:
+        await abandon_skipped_cells(states, skipped_indexes)
+        reconcile_cells()
+    return states
+
+
+def check_skipped_indexes(clients: Clients, skipped_indexes: Sequence[int]) -> None:
+    if unknown_indexes := set(skipped_indexes) - set(range(1, len(clients.cells))):
+        raise ConfigError(f"--skip-cell is {min(unknown_indexes)}; expected a listed cell above 0")
+
+
+async def abandon_skipped_cells(states: list[State], skipped_indexes: Sequence[int]) -> None:
+    """Reconcile the other cells before and after this."""
+
     async def read_part(index: int, batch_id: BatchId) -> StoredBatch:
         return get_batch(states[index].cell, GetBatch(batch_id))
 
-    reconcile_cells()
-    if skipped_indexes:
-        batches = list_cell_batches(state.root, ListCellBatches([*skipped_indexes]))
-        remove_cells(state, await build_abandonment([*skipped_indexes], batches, read_part))
-        reconcile_cells()
-    return states
+    batches = list_cell_batches(states[0].root, ListCellBatches([*skipped_indexes]))
+    remove_cells(states[0], await build_abandonment([*skipped_indexes], batches, read_part))
 
 
 async def read_check_payloads(
@@ -241,6 +274,7 @@ async def copy_to_backup(
     """
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
+    missing_digests: list[bytes] = []
     needed_digests = {digest for state in states for digest in list_needed_blobs(state)}
     snapshots = (Exchange(state).encode_snapshot() for state in states)
     with open_backup_writer(
@@ -264,7 +298,9 @@ async def copy_to_backup(
                 }
                 listed_digests.update(sizes)
                 for digests in filter(None, group_digests(absent_sizes)):
-                    await _copy_blobs(cell, digests, public_digests, writer)
+                    missing_digests += await _copy_blobs(cell, digests, public_digests, writer)
+        if missing_digests:
+            raise MissingBlobsError(missing_digests)
         if record_copy is not None:
             await record_copy()
 
@@ -344,9 +380,11 @@ async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
 
 async def _copy_blobs(
     cell: CellClients, digests: list[bytes], public_digests: set[bytes], writer: BackupWriter
-) -> None:
+) -> list[bytes]:
+    """Return the digests that no store holds."""
     found = await read_deletable_blobs(cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S)
     for digest, data in zip(digests, found, strict=True):
-        if data is None:
-            raise SourceChangedError(f"no store holds blob {digest.hex()}")
-        await asyncio.to_thread(writer.add_blob, digest, data, is_public=digest in public_digests)
+        if data is not None:
+            is_public = digest in public_digests
+            await asyncio.to_thread(writer.add_blob, digest, data, is_public=is_public)
+    return [digest for digest, data in zip(digests, found, strict=True) if data is None]

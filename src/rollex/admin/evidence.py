@@ -46,7 +46,8 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
     if payload is None:
         raise CorruptDataError(
             f"no store holds the payload of sample {sample.sample_id}; under "
-            "run.retention.disk_limit_mb, those of the oldest bans are deleted"
+            "run.retention.disk_limit_mb, those of the oldest bans are deleted, and a "
+            "recovery drops a damaged one"
         )
     stored = await fetch_problems(clients, view)
     policy = (await attach_policy_file(create_file_source(clients), run)).policy

@@ -5,6 +5,7 @@ import dataclasses
 import secrets
 import tempfile
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,18 +14,21 @@ import msgspec
 from rollex.admin.backup import (
     DEFAULT_KEPT_BACKUP_COUNT,
     READ_TIMEOUT_S,
+    abandon_skipped_cells,
+    check_skipped_indexes,
     copy_to_backup,
     group_digests,
     list_needed_blobs,
     read_check_payloads,
 )
-from rollex.admin.backup_file import lock_backup
 from rollex.admin.replica_copy import copy_newest_replica, copy_replica
 from rollex.cluster.clients import Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
+from rollex.cluster.files import has_entry
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME
-from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.abandonment import remove_cells
+from rollex.exchange.backup_losses import BackupLosses, reduce_to_intact_backup
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.root.state import RootState
@@ -32,11 +36,13 @@ from rollex.exchange.state import State
 from rollex.exchange.survivors import end_incomplete_run, mark_lost_records, reconcile_survivor
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replica_protocol import NodeStatus
-from rollex.protocol.commands import RecordBackup
+from rollex.protocol.commands import AbandonCells, RecordBackup
 from rollex.protocol.errors import ConfigError, RollexError
-from rollex.protocol.records import Checkpoint
+from rollex.storage.atomic_files import lock_output_file
 from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
+
+_NO_LOG_ADVICE = "that answers has a log; start `rollex ledger` on the survivor"
 
 
 @dataclass(frozen=True)
@@ -62,64 +68,126 @@ class SurvivorBackup:
     missing_blob_counts: Counter[str]
     # By cell, the bans that it has reported to cell 0 and that its newest log lacks.
     lost_ban_counts: dict[int, int]
-    # Those of which a blob is missing, oldest first.
-    dropped_checkpoints: list[Checkpoint]
+    losses: BackupLosses
     is_run_ended: bool
+    # The listed cells of which cell 0 has not heard, and of which no node gives a log.
+    unstarted_cell_indexes: list[int]
 
 
-async def write_survivor_backup(config: Config, clients: Clients, path: Path) -> SurvivorBackup:
-    """Write a backup of what the nodes still hold. It needs no quorum and changes no node."""
-    if path.exists():
-        raise RollexError(f"{path} exists; pass another --output, so that no backup is replaced")
+async def write_survivor_backup(
+    config: Config, clients: Clients, path: Path, skipped_indexes: Sequence[int] = ()
+) -> SurvivorBackup:
+    """Write a backup of what the nodes still hold. It needs no quorum and changes no node.
+
+    In the backup, the cells of `skipped_indexes` are abandoned.
+    """
+    check_skipped_indexes(clients, skipped_indexes)
+    with lock_output_file(path):
+        if has_entry(path):
+            raise RollexError(
+                f"{path} exists; pass another --output, so that no backup is replaced"
+            )
+        return await _write_survivor_backup(config, clients, path, skipped_indexes)
+
+
+async def _write_survivor_backup(
+    config: Config, clients: Clients, path: Path, skipped_indexes: Sequence[int]
+) -> SurvivorBackup:
     statuses = await asyncio.gather(*(cell.ledger.get_node_statuses() for cell in clients.cells))
-    host_cell, *remote_cells = map(_exclude_silent_stores, clients.cells, statuses)
-    clients = Clients(host_cell.ledger, host_cell.blobs, remote_cells)
-    copies = [await _copy_cell(config, clients, 0, statuses[0])]
-    for index, nodes in enumerate(statuses[1:], start=1):
-        if index in copies[0][0].root.abandoned_cell_indexes:
-            copies.append((Exchange().state, None))
-        else:
-            copies.append(await _copy_cell(config, clients, index, nodes))
-    if not any(survivor for _, survivor in copies):
+    copies, unstarted_indexes = await _copy_cells(config, clients, statuses, skipped_indexes)
+    if not (survivors := [survivor for _, survivor in copies.values() if survivor]):
         raise RollexError("every cell has a leader, so there is nothing to recover")
-    state, *remote_states = states = [each for each, _ in copies]
-    if (last_index := max(state.root.remote_cells, default=0)) >= len(states):
-        raise ConfigError(f"this rollex.toml does not list cell {last_index}")
-    root_progress, cells = _encode_root_progress(state), config.list_cells()
+    # The last cells may be left out, like those that are added after a backup.
+    cell_count = 1 + max({*range(len(statuses))}.difference(unstarted_indexes))
+    states = [copies[i][0] if i in copies else Exchange().state for i in range(cell_count)]
+    host_cell, *remote_cells = (
+        _exclude_silent_stores(cell, statuses[index]) if index in copies else cell
+        for index, cell in enumerate(clients.cells[:cell_count])
+    )
+    clients = Clients(host_cell.ledger, host_cell.blobs, remote_cells)
+    state, *remote_states = states
+    root_progress = _encode_root_progress(state)
     lost_ban_counts = {
         index: count
         for index, known in state.root.remote_cells.items()
-        if (count := known.report.ban_count - len(states[index].cell.bans)) > 0
+        if index in copies and (count := known.report.ban_count - len(states[index].cell.bans)) > 0
     }
-    conflicting_indexes = [
-        index
-        for index, remote in enumerate(remote_states, start=1)
-        if not reconcile_survivor(state, remote, index, cells[index].gateway_urls)
-    ]
+    conflicting_indexes = await _reconcile_cells(config, states, [*copies][1:], skipped_indexes)
     payloads, deleted_digests = await read_check_payloads(clients, states)
-    reduce_to_backup(state, remote_states, deleted_digests=deleted_digests)
     missing = await _find_missing_blobs(clients, states)
+    losses = reduce_to_intact_backup(states, deleted_digests, missing.keys())
+    needed_digests = {digest for each in states for digest in list_needed_blobs(each)}
+    missing = {digest: kind for digest, kind in missing.items() if digest in needed_digests}
     if remote_states and _has_leader(statuses[0]):
-        later_state, _ = await _copy_cell(config, clients, 0, statuses[0])
-        if _encode_root_progress(later_state) != root_progress:
+        later_copy = await _copy_cell(config, clients, 0, statuses[0])
+        if later_copy is None or _encode_root_progress(later_copy[0]) != root_progress:
             raise RollexError("the run goes on in cell 0; stop the learner and gateways first")
-    had_run, dropped = state.root.run is not None, []
+    had_run = state.root.run is not None
     if conflicting_indexes or missing:
         dropped = end_incomplete_run(state, remote_states, missing)
+        # The end of the run has deleted all records and evidence.
+        losses, payloads = BackupLosses([*dict.fromkeys(losses.checkpoints + dropped)]), {}
     if conflicting_indexes:
         mark_lost_records(state)
     _record_own_backup(state.root)
-    with lock_backup(path):
-        await copy_to_backup(clients, states, path, payloads)
+    await copy_to_backup(clients, states, path, payloads | losses.replacement_blobs)
     return SurvivorBackup(
         states,
-        [survivor for _, survivor in copies if survivor],
+        survivors,
         conflicting_indexes,
         Counter(missing.values()),
         lost_ban_counts,
-        dropped,
+        losses,
         is_run_ended=had_run and state.root.run is None,
+        unstarted_cell_indexes=unstarted_indexes,
     )
+
+
+async def _copy_cells(
+    config: Config,
+    clients: Clients,
+    statuses: list[list[NodeStatus | None]],
+    skipped_indexes: Sequence[int],
+) -> tuple[dict[int, tuple[State, Survivor | None]], list[int]]:
+    """Return the copies by cell index, and the indexes of the cells that have never started."""
+    copies, unstarted_indexes = {}, []
+    if (root_copy := await _copy_cell(config, clients, 0, statuses[0])) is None:
+        raise RollexError(f"no node of cell 0 {_NO_LOG_ADVICE}, or restore a backup")
+    copies[0], root = root_copy, root_copy[0].root
+    if (last_index := max(root.remote_cells, default=0)) >= len(statuses):
+        raise ConfigError(f"this rollex.toml does not list cell {last_index}")
+    for index, nodes in enumerate(statuses[1:], start=1):
+        if index in root.abandoned_cell_indexes or index in skipped_indexes:
+            continue
+        if copy := await _copy_cell(config, clients, index, nodes):
+            copies[index] = copy
+        elif index in root.remote_cells:
+            raise RollexError(
+                f"no node of cell {index} {_NO_LOG_ADVICE}, restore a backup, or pass "
+                f"--skip-cell={index} to abandon the cell"
+            )
+        else:
+            unstarted_indexes.append(index)
+    return copies, unstarted_indexes
+
+
+async def _reconcile_cells(
+    config: Config, states: list[State], indexes: list[int], skipped_indexes: Sequence[int]
+) -> list[int]:
+    """Return those of `indexes` whose cells disagree with cell 0."""
+
+    def list_conflicts() -> list[int]:
+        urls = [cell.gateway_urls for cell in config.list_cells()]
+        return [i for i in indexes if not reconcile_survivor(states[0], states[i], i, urls[i])]
+
+    conflicting_indexes = list_conflicts()
+    if skipped_indexes and conflicting_indexes:
+        # The run ends, so the sizes of its batches do not matter.
+        remove_cells(states[0], AbandonCells([*skipped_indexes], {}))
+    elif skipped_indexes:
+        await abandon_skipped_cells(states, skipped_indexes)
+        return list_conflicts()
+    return conflicting_indexes
 
 
 async def discard_log(config: Config, clients: Clients) -> Path:
@@ -165,18 +233,17 @@ def _exclude_silent_stores(cell: CellClients, nodes: list[NodeStatus | None]) ->
 
 async def _copy_cell(
     config: Config, clients: Clients, cell_index: int, nodes: list[NodeStatus | None]
-) -> tuple[State, Survivor | None]:
+) -> tuple[State, Survivor | None] | None:
+    """Return None if no node that answers has a log."""
     ledger, cell_id = clients.cells[cell_index].ledger, load_cell_id(config.select_cell(cell_index))
-    indexes = [node.node_index for node in nodes if node]
+    # A node that has diverged serves only its status.
+    indexes = [node.node_index for node in nodes if node and node.role != "diverged"]
     if has_leader := _has_leader(nodes):
         copy = await copy_replica(ledger, cell_id, None)
     elif found := await copy_newest_replica(ledger, cell_id, indexes):
         node_index, copy = found
     else:
-        raise RollexError(
-            f"no node of cell {cell_index} that answers has a log; start `rollex ledger` on the "
-            "survivor, or restore a backup"
-        )
+        return None
     copy.replay_log(lambda _command: False)
     state = copy.exchange.state
     if has_leader:

@@ -1,7 +1,9 @@
 """Finds the records of a range of steps by binary search, since sample IDs follow lease order."""
 
+import logging
 from collections.abc import Callable
 
+from rollex.admin.backup_losses import describe_lost_pages
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import fetch_page, read_samples
@@ -10,12 +12,21 @@ from rollex.protocol.limits import MAX_LAG, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.queries import GetStatus, ReadSamples, Status
 from rollex.protocol.samples import Sample, get_page_index
 
+_logger = logging.getLogger(__name__)
+
 
 async def read_page(cell: CellClients, page_index: int) -> list[Sample]:
+    """Warn if a recovery has lost the page, since the caller's result then lacks its records."""
+    if (samples := await _fetch_records(cell, page_index)) is None:
+        _logger.warning("%s", describe_lost_pages(range(page_index, page_index + 1)))
+    return samples or []
+
+
+async def _fetch_records(cell: CellClients, page_index: int) -> list[Sample] | None:
     first_id = page_index * SAMPLES_PER_ARCHIVE_PAGE + 1
     [entry] = await cell.ledger.query(ReadSamples([first_id]), timeout_s=ADMIN_TIMEOUT_S)
     if isinstance(entry, bytes):
-        return await fetch_page(cell.ledger, cell.blobs, page_index, entry)
+        return await fetch_page(cell.ledger, cell.blobs, page_index, entry) or None
     sample_ids = range(first_id, first_id + SAMPLES_PER_ARCHIVE_PAGE)
     return list(filter(None, await read_samples(cell.ledger, cell.blobs, sample_ids)))
 
@@ -61,7 +72,7 @@ async def _find_first_page(
     low, high = pages.start, pages.stop
     while low < high:
         middle = (low + high) // 2
-        if predicate(await read_page(cell, middle)):
+        if predicate(await _fetch_records(cell, middle) or []):
             high = middle
         else:
             low = middle + 1

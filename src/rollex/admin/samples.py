@@ -20,7 +20,7 @@ from rollex.plugins import PluginError
 from rollex.policies import load_policy
 from rollex.policies.interface import Policy
 from rollex.protocol.cells import get_sample_cell_index
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.pages import REDUCED_SEED
 from rollex.protocol.payloads import Generation, decode_payload
 from rollex.protocol.queries import ListBans, ReadSamples, RunView, WorkerSummary
@@ -160,9 +160,11 @@ class SampleReporter:
         cell = await find_cell(self._clients, get_sample_cell_index(sample_id))
         await check_cell_run(cell, get_sample_cell_index(sample_id), self._view.manifest.run_id)
         # A cell that cannot reach cell 0 answers no read, and `read_samples` has no timeout.
-        await cell.ledger.query(ReadSamples([sample_id]), timeout_s=ADMIN_TIMEOUT_S)
+        [entry] = await cell.ledger.query(ReadSamples([sample_id]), timeout_s=ADMIN_TIMEOUT_S)
         [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
         await self.check_run()
+        if sample is None and entry is not None:
+            raise RollexError(f"the record of sample {sample_id} was lost before a restore")
         if sample is None:
             raise RefusedError(Reason.NOT_FOUND, f"there is no sample {sample_id}")
         [report] = await self.report_samples(cell, [await _locate_evidence(cell, sample)], {})

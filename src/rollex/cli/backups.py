@@ -19,6 +19,14 @@ from rollex.protocol.limits import MAX_KEPT_BACKUP_COUNT
 if TYPE_CHECKING:
     from rollex.exchange.state import State
 
+SkipCellOption = Annotated[
+    list[int] | None,
+    typer.Option(
+        "--skip-cell",
+        help="Leave out a cell that is down. A restore of this backup abandons that cell.",
+    ),
+]
+
 
 def create_backup(
     file: Annotated[
@@ -33,13 +41,7 @@ def create_backup(
             "Default: as for the previous backup, and at least 24.",
         ),
     ] = None,
-    skipped_indexes: Annotated[
-        list[int] | None,
-        typer.Option(
-            "--skip-cell",
-            help="Leave out a cell that is down. A restore of this backup abandons that cell.",
-        ),
-    ] = None,
+    skipped_indexes: SkipCellOption = None,
     index: IndexOption = None,
     config_path: ConfigOption = None,
 ) -> None:

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollex.cli.backups import describe_states, print_external_checkpoints
+from rollex.cli.backups import SkipCellOption, describe_states, print_external_checkpoints
 from rollex.cli.options import (
     CellOption,
     ConfigOption,
@@ -49,6 +49,7 @@ def recover_ledger(
         ),
     ] = False,
     output: Annotated[Path, typer.Option(help="For --from-survivor.")] = Path("survivor.tar"),
+    skipped_indexes: SkipCellOption = None,
     index: IndexOption = None,
     cell_index: CellOption = None,
     config_path: ConfigOption = None,
@@ -61,6 +62,8 @@ def recover_ledger(
             "a forced recovery can lose acknowledged samples; pass one of --trust-disk, "
             "--from-survivor and --discard-entries to accept that"
         )
+    if skipped_indexes and not from_survivor:
+        raise typer.BadParameter("it applies only to --from-survivor", param_hint="--skip-cell")
     flags = {"ledger.node_index": index, "cell_index": cell_index} if discard_entries else {}
     config = load_command_config(config_path, flags=flags)
     if trust_disk:
@@ -70,7 +73,8 @@ def recover_ledger(
         print(f"Moved this node's log to {path}. Start the node; it copies its peers' log.")
     else:
         backup = call_cluster_until_signal(
-            config, lambda clients: write_survivor_backup(config, clients, output)
+            config,
+            lambda clients: write_survivor_backup(config, clients, output, skipped_indexes or ()),
         )
         _print_losses(backup)
         print(
@@ -103,6 +107,11 @@ def _print_losses(backup: "SurvivorBackup") -> None:
             print(f"Node {index} does not answer, and may hold newer data.")
         for index in each.silent_store_indexes:
             print(f"The blob store of node {index} does not answer, so its blobs count as lost.")
+    for index in backup.unstarted_cell_indexes:
+        print(
+            f"Cell {index} is taken never to have started: cell 0 has not heard of it, and none of "
+            "its nodes gives a log. If it has run, start its nodes and repeat this."
+        )
     print(
         "Any later versions, samples, bans, enrollments and admin commands are lost. No disk shows "
         "whether there were any: compare with the learner's log. Samples that were not yet "
@@ -118,8 +127,11 @@ def _print_losses(backup: "SurvivorBackup") -> None:
 
 
 def _print_checkpoints(backup: "SurvivorBackup") -> None:
-    for checkpoint in backup.dropped_checkpoints:
-        print(f"The checkpoint of version {checkpoint.version}, or its weights, are incomplete.")
+    from rollex.admin.backup_losses import describe_losses
+
+    for description in describe_losses(backup.states, backup.losses):
+        print(description)
+    for checkpoint in backup.losses.checkpoints:
         if isinstance(checkpoint.location, str):
             print(f"Your trainer can still load its own file: {format_cell(checkpoint.location)}")
     root = backup.states[0].root

@@ -91,7 +91,8 @@ def begin_restored_run(
     root.secret = blake3(b"restore/" + run_id, key=root.secret).digest()
     update_host_cell(state)
     for index, remote in enumerate(remote_states, start=1):
-        if index not in root.abandoned_cell_indexes:
+        # Any other is abandoned, or has never started.
+        if index in root.remote_cells:
             remote.cell.run, remote.cell.manifest_revision = root.run, 0
             _update_remote_cell(state, remote, index)
 

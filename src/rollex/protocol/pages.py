@@ -12,6 +12,8 @@ from rollex.protocol.samples import Sample, SampleState
 
 # Format 1 is a list of records. Format 2 is a list of compressed columns.
 PAGE_FORMAT = 2
+# Begins the replacement of a page that every store has lost, which decodes to no records.
+_LOST_PAGE_PREFIX = b"\0lost page "
 BUNDLE_FORMAT = 1
 # The `seed` of a reduced record.
 REDUCED_SEED = -1
@@ -36,7 +38,14 @@ def encode_page(samples: list[Sample]) -> bytes:
     return bytes([PAGE_FORMAT]) + msgpack.encode([compress(msgpack.encode(c)) for c in columns])
 
 
+def encode_lost_page(page_index: int) -> bytes:
+    """`page_index` only gives each page a digest of its own."""
+    return _LOST_PAGE_PREFIX + b"%d" % page_index
+
+
 def decode_page(data: bytes) -> list[Sample]:
+    if data[: len(_LOST_PAGE_PREFIX)] == _LOST_PAGE_PREFIX:
+        return []
     try:
         if data[:1] == b"\1":
             return msgpack.decode(data[1:], type=list[Sample])

@@ -8,6 +8,7 @@ import pytest
 from rollex import connect_learner
 from rollex.admin.backup_file import read_backup
 from rollex.cluster.clients import open_clients
+from rollex.cluster.config.writer import update_config_file
 from rollex.cluster.local.processes import LocalCluster
 from rollex.exchange.machine import Exchange
 from rollex.protocol.cells import get_sample_cell_index
@@ -16,6 +17,7 @@ from tests.integration.cluster.test_cell_operations import wait_for_cell
 from tests.support.cluster import (
     SYNTHETIC_RUN,
     build_trainer_state,
+    open_cluster,
     run_rollex,
     run_rollex_json,
     start_worker,
@@ -247,3 +249,62 @@ async def test_report_calls_no_start_clean_that_has_samples_that_the_survivor_mi
         report = await run_rollex_json("ban", "report", machine["public_key"], *flags)
         # Version 0 is the old run's last checkpoint, which has dora's samples.
         assert report["inherited_consumed_count"] is report["last_clean_checkpoint"] is None
+
+
+def damage_stored_blob(cluster, node_index, content):
+    for path in (cluster.get_data_directory(f"ledger-{node_index}") / "store").rglob("*.pack*"):
+        with path.open("r+b") as file:
+            if (offset := file.read().find(content)) >= 0:
+                file.seek(offset)
+                file.write(b"?")
+
+
+async def test_lost_old_checkpoint_and_unstarted_cell_cost_no_backup_its_run(tmp_path):
+    values = {
+        "run.retention.keep_checkpoint_every_versions": 1,
+        "run.retention.kept_checkpoint_count": 10,
+    }
+    async with open_cluster(tmp_path / "cluster", **values) as cluster:
+        await start_run(cluster, 1)
+        await wait_for_replication(cluster)
+        names = await stop_front(cluster, 1)
+        backup = ["backup", "create", tmp_path / "backup.tar", "--config", cluster.directory]
+        await run_rollex(*backup)
+        for node_index in range(3):
+            damage_stored_blob(cluster, node_index, build_trainer_state(1).checkpoint)
+        warnings = (await run_rollex(*backup)).stderr
+        assert re.search("preserved as.*version 1, or its weights, are incomplete", warnings, re.S)
+
+        await erase_two_nodes(cluster, 0)
+        addresses = [f"127.0.0.1:{cluster._ports.reserve_port()}" for _ in range(7)]
+        cell = {
+            "replica_addresses": addresses[:3],
+            "store_addresses": addresses[3:6],
+            "gateway_urls": [f"http://{addresses[6]}"],
+        }
+        update_config_file(cluster.config_path, {"cells": [cell]})
+        report = await recover_and_restore(cluster, tmp_path / "survivor.tar", 1)
+        assert re.search("Cell 1 is taken never.*version 1, or its weights", report, re.S)
+        update_config_file(cluster.config_path, {"cells": []})
+        for name in names:
+            cluster.start_process(name)
+        assert await train_with_every_cell(cluster, 1) == (2, build_trainer_state(2).checkpoint)
+
+
+async def test_survivor_of_cell_0_resumes_without_a_cell_that_is_lost(tmp_path):
+    async with LocalCluster(tmp_path / "cluster", cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        path, flags = tmp_path / "survivor.tar", ["--config", cluster.directory]
+        await start_run(cluster, 2)
+        await stop_front(cluster, 2)
+        await wait_for_replication(cluster)
+        for node_index in range(3, 6):
+            await cluster.stop_process(f"ledger-{node_index}")
+        await erase_two_nodes(cluster, 0)
+        recover = ["ledger", "recover", "--from-survivor", "--output", path, *flags]
+        assert "--skip-cell=1" in (await run_rollex(*recover, exit_code=1)).stderr
+        assert (
+            "version 2," in (await run_rollex(*recover, "--skip-cell=1")).stdout.split("Wrote")[1]
+        )
+    with read_backup(path) as (encoded_states, _):
+        root = Exchange.decode_snapshot(encoded_states[0]).state.root
+    assert root.abandoned_cell_indexes == [1]

@@ -29,9 +29,10 @@ async def read_samples(
     *,
     is_local: bool = False,
 ) -> list[Sample | None]:
-    """Return the record of each ID, or None if it was never issued. Sorted IDs read fastest.
+    """Return the record of each ID, or None if it was never issued or its page is lost.
 
-    `is_local` selects `ReadLocalSamples`, which a cell answers while it is cut off from the root.
+    Sorted IDs read fastest. `is_local` selects `ReadLocalSamples`, which a cell answers while it is
+    cut off from the root.
     """
     samples: list[Sample | None] = []
     for start in range(0, len(sample_ids), MAX_SAMPLES_PER_COMMAND):
@@ -49,7 +50,7 @@ async def read_samples(
             page = await fetch_page(ledger, blobs, page_index, address, decode, is_local=is_local)
             archived.update((s.sample_id, s) for s in page if s.sample_id in expected_ids)
         samples += [
-            archived[sample_id] if isinstance(entry, bytes) else entry
+            archived.get(sample_id) if isinstance(entry, bytes) else entry
             for sample_id, entry in zip(batch_ids, entries, strict=True)
         ]
     return samples

@@ -11,7 +11,13 @@ from rollex.ledger.client.samples import fetch_page, read_deletable_blobs, read_
 from rollex.ledger.client.staging import Uploader, submit_with_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage, StoreVolume
 from rollex.protocol.errors import CorruptDataError, RollexError
-from rollex.protocol.pages import drop_payload_locations, encode_bundle, encode_page, reduce_record
+from rollex.protocol.pages import (
+    drop_payload_locations,
+    encode_bundle,
+    encode_lost_page,
+    encode_page,
+    reduce_record,
+)
 from rollex.protocol.queries import Compaction, GetCompaction
 from rollex.protocol.samples import EXPORTABLE_STATES, Sample
 from rollex.protocol.volumes import decode_page_address, encode_volume
@@ -47,7 +53,7 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
         return
     samples = await fetch_page(ledger, blobs, compaction.page_index, compaction.address)
     if compaction.is_reduction:
-        data = encode_page(list(map(reduce_record, samples)))
+        data = _encode_reduced_page(compaction.page_index, samples)
         await ledger.submit(
             ReducePage(compaction.page_index, await blobs.put_blobs([data], is_bulk=True))
         )
@@ -60,7 +66,8 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
             pairs = zip(group, found, strict=True)
             if payloads := {sample.sample_id: data for sample, data in pairs if data}:
                 uploads.append(await uploader.put_private([encode_bundle(payloads)]))
-        return BundlePayloads(compaction.page_index, samples[-1].leased_at_ms, uploads)
+        last_leased_at_ms = samples[-1].leased_at_ms if samples else 0
+        return BundlePayloads(compaction.page_index, last_leased_at_ms, uploads)
 
     await submit_with_uploads(ledger, blobs, upload_bundles)
 
@@ -84,11 +91,17 @@ async def _write_volume(ledger: LedgerClient, blobs: BlobClient, compaction: Com
         first_index, pages = volume.first_page_index, []
         for index in range(first_index, volume.end_page_index):
             samples = await fetch_page(ledger, blobs, index, compaction.address)
-            pages.append(encode_page(list(map(reduce_record, samples))))
+            pages.append(_encode_reduced_page(index, samples))
     data, table_digest = await asyncio.to_thread(encode_volume, pages)
     upload = await blobs.put_blobs([data], is_bulk=True)
     fields = compaction.reduced_page_count, compaction.is_reduction, upload, table_digest
     await ledger.submit(StoreVolume(first_index, len(pages), *fields))
+
+
+def _encode_reduced_page(page_index: int, samples: list[Sample]) -> bytes:
+    if not samples:
+        return encode_lost_page(page_index)
+    return encode_page(list(map(reduce_record, samples)))
 
 
 def _group_exportable_samples(samples: list[Sample]) -> Iterator[list[Sample]]:
