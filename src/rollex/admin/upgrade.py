@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from pathlib import Path
 
+from rollex.admin.cells import list_cell_indexes
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients, open_clients
 from rollex.cluster.config.schema import LOOPBACK_HOST, Config
 from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME, LocalCluster
@@ -28,12 +29,17 @@ class _LocalReplicas(LocalCluster):
         if name.startswith("replica-"):
             super().start_process(name)
 
-    async def wait_for_quorum(self, timeout_s: float = 0) -> None:
-        """A cell at the barrier may withhold queries, so this waits only for node statuses."""
+    async def wait_for_quorum(self, timeout_s: float = ADMIN_TIMEOUT_S) -> None:
+        """Wait for every node, and then briefly for leaders, which an abandoned cell may lack."""
         for cell in self.clients.cells:
             while not all(await cell.ledger.get_node_statuses()):
                 self.check_processes()
                 await asyncio.sleep(POLL_INTERVAL_S)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                for cell in self.clients.cells:
+                    while not _has_leader(await cell.ledger.get_node_statuses()):
+                        await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _wait_for_stores(self) -> None:
         pass
@@ -54,26 +60,37 @@ async def open_ledger(config: Config, config_path: Path) -> AsyncIterator[Client
         yield cluster.clients
 
 
+async def select_ledgers(clients: Clients) -> dict[int, LedgerClient]:
+    """Omit, by cell index, each abandoned cell without a leader. `rollex up` still starts one."""
+    indexes = await list_cell_indexes(clients)
+    return {
+        index: cell.ledger
+        for index, cell in enumerate(clients.cells)
+        if index in indexes or _has_leader(await cell.ledger.get_node_statuses())
+    }
+
+
 async def prepare_upgrade(
-    ledgers: Sequence[LedgerClient], max_missing_count: int, timeout_s: float
-) -> list[CellStatuses]:
+    ledgers: Mapping[int, LedgerClient], max_missing_count: int, timeout_s: float
+) -> dict[int, CellStatuses]:
     """Return each cell's statuses, in which a node that has missed the barrier is None."""
 
     async def poll_cells(
         is_barrier_sent: bool, describe: Callable[[CellStatuses, int], str], duration_s: float
-    ) -> tuple[list[CellStatuses], str]:
+    ) -> tuple[dict[int, CellStatuses], str]:
         deadline_s = asyncio.get_running_loop().time() + duration_s
         while True:
             # All cells stop together, so that none continues as if another had failed.
-            cells: list[CellStatuses] = await asyncio.gather(
+            statuses = await asyncio.gather(
                 *(
                     ledger.request_barrier() if is_barrier_sent else ledger.get_node_statuses()
-                    for ledger in ledgers
+                    for ledger in ledgers.values()
                 )
             )
+            cells: dict[int, CellStatuses] = dict(zip(ledgers, statuses, strict=True))
             obstacles = "; ".join(
                 f"in cell {index}, {obstacle}"
-                for index, nodes in enumerate(cells)
+                for index, nodes in cells.items()
                 if (obstacle := describe(nodes, max_missing_count))
             )
             if not obstacles or asyncio.get_running_loop().time() > deadline_s:
@@ -107,7 +124,7 @@ async def describe_pending_replay(root: LedgerClient) -> str | None:
     )
 
 
-async def cancel_upgrade(ledgers: Sequence[LedgerClient], timeout_s: float) -> None:
+async def cancel_upgrade(ledgers: Mapping[int, LedgerClient], timeout_s: float) -> None:
     async def cancel_barrier(cell_index: int, ledger: LedgerClient) -> str | None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
@@ -119,7 +136,7 @@ async def cancel_upgrade(ledgers: Sequence[LedgerClient], timeout_s: float) -> N
                         return None
         return str(cell_index)
 
-    results = await asyncio.gather(*map(cancel_barrier, range(len(ledgers)), ledgers))
+    results = await asyncio.gather(*map(cancel_barrier, ledgers, ledgers.values()))
     if indexes := [result for result in results if result is not None]:
         raise UnavailableError(
             f"cell {' and '.join(indexes)} took no command within {timeout_s:g} s; start two of "
@@ -138,7 +155,7 @@ def _describe_unready_cell(nodes: CellStatuses, max_missing_count: int) -> str:
         remedy = ", or pass --allow-missing-node if it is lost" if len(indexes) == 1 else ""
         names = _join_indexes(indexes)
         return f"node {names} does not answer; start it with {get_release()}{remedy}"
-    if not any(node and node.role == "leader" for node in nodes):
+    if not _has_leader(nodes):
         return "no node leads; `rollex status` says why"
     return ""
 
@@ -155,6 +172,10 @@ def _describe_unprepared_cell(nodes: CellStatuses, max_missing_count: int) -> st
         or (node.term, node.last_index) != (leader.term, leader.last_index)
     ]
     return f"node {_join_indexes(indexes)} has no snapshot at the barrier" if indexes else ""
+
+
+def _has_leader(nodes: CellStatuses) -> bool:
+    return any(node and node.role == "leader" for node in nodes)
 
 
 def _join_indexes(indexes: list[int]) -> str:

@@ -34,7 +34,7 @@ def prepare_ledger_upgrade(
 
     async def change_barrier() -> None:
         async with upgrade.open_ledger(config, locate_config(config_path)) as clients:
-            ledgers = [cell.ledger for cell in clients.cells]
+            ledgers = await upgrade.select_ledgers(clients)
             if is_cancelled:
                 await upgrade.cancel_upgrade(ledgers, timeout_s)
                 print("The ledger is past the barrier, and takes commands again.")
@@ -48,8 +48,8 @@ def prepare_ledger_upgrade(
     run_event_loop(change_barrier())
 
 
-def _print_nodes(cells: list["CellStatuses"]) -> None:
-    for cell_index, nodes in enumerate(cells):
+def _print_nodes(cells: dict[int, "CellStatuses"]) -> None:
+    for cell_index, nodes in cells.items():
         for index, node in enumerate(nodes):
             print(
                 f"Cell {cell_index}, node {index}: "

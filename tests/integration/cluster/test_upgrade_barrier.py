@@ -11,9 +11,9 @@ from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.local.processes import LocalCluster
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replica_protocol import BarrierState
-from rollex.protocol.commands import CreateInvite
+from rollex.protocol.commands import AbandonCells, CreateInvite
 from rollex.protocol.errors import RollexError
-from rollex.protocol.queries import GetStatus, ListInvites
+from rollex.protocol.queries import GetStatus, ListInvites, ListSilentCells
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
 from tests.support.cluster import SYNTHETIC_RUN, open_cluster, run_rollex, start_worker, train_steps
@@ -152,3 +152,19 @@ async def test_stopped_local_directory_with_two_cells_needs_one_command(tmp_path
     async with LocalCluster(tmp_path) as cluster:
         await start_worker(cluster, "desktop", "ben")
         assert await train_steps(cluster.config_path, 1)
+
+
+async def test_abandoned_cell_that_is_gone_is_left_out(tmp_path):
+    async with LocalCluster(tmp_path, cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        await train_steps(cluster.config_path, 0)
+        for node_index in range(3, 6):
+            await cluster.stop_process(f"ledger-{node_index}", signal.SIGKILL)
+        await poll_until(lambda: cluster.ledger.query(ListSilentCells()))
+        await cluster.ledger.submit(AbandonCells([1]))
+
+        result = await prepare_upgrade(cluster)
+
+        assert "Cell 1" not in result.stdout
+        assert read_prepared_state(cluster, 0).root.abandoned_cell_indexes == [1]
+        await prepare_upgrade(cluster, "--cancel")
+        await cluster.create_invite()
