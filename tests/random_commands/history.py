@@ -456,7 +456,7 @@ class History:
                     c.CommitBatch(
                         batch,
                         ban_counts,
-                        {k: v.ban_count for k, v in contents.items()},
+                        {k: v.key_prefixes for k, v in contents.items()},
                     ),
                 )
                 return

@@ -19,6 +19,7 @@ from rollex.admin.listing import get_worker, list_all, list_machine_records, res
 from rollex.admin.runs import list_restart_points
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.run_watcher import check_run_id
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
@@ -27,6 +28,7 @@ from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMM
 from rollex.protocol.queries import (
     LOST_RECORDS_RUN_ID,
     CountConsumedSamples,
+    CountPendingBans,
     GetPosition,
     GetStatus,
     HasPreparedSamples,
@@ -174,17 +176,23 @@ def find_evidence_ban(bans: list[Ban], worker_id: int) -> Ban:
 async def ban_worker(clients: Clients, worker_id: int, reason: str) -> Ban:
     # The detail decides whether `lift_account_ban` lifts the ban.
     prefix = "machine ban: " if is_account_ban(BanCause.OPERATOR, reason) else ""
-    return await _submit_ban(clients, worker_id, prefix + reason)
+    ledger = (await find_worker_cell(clients, worker_id)).ledger
+    detail = (prefix + reason)[:MAX_BAN_DETAIL_LENGTH]
+    command = AddBan(worker_id, detail, SAMPLES_PER_SHORT_COMMAND)
+    return await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
 
 
 async def ban_account(clients: Clients, name: str, reason: str) -> list[Ban]:
-    """Stop enrollment, and then ban each machine with a command of its own. Safe to repeat."""
+    """Stop enrollment, ban every machine, and return their bans. Safe to repeat."""
     name = await resolve_account_name(clients, name)
-    await _set_enrollment_ban(clients, name, is_banned=True)
+    command = SetAccountBan(name, True, reason[: MAX_BAN_DETAIL_LENGTH - len(ACCOUNT_BAN_PREFIX)])
+    await _set_enrollment_ban(clients, command)
     ledger = (await find_account_cell(clients, name)).ledger
-    account = await ledger.submit(SetAccountBan(name, is_banned=True), timeout_s=ADMIN_TIMEOUT_S)
-    detail = ACCOUNT_BAN_PREFIX + reason
-    return [await _submit_ban(clients, worker_id, detail) for worker_id in account.worker_ids]
+    await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+    await _wait_for_pending_bans(ledger)
+    return [
+        ban for ban in await list_all(ledger, ListBans) if ban.account == name and not ban.is_lifted
+    ]
 
 
 async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
@@ -192,7 +200,7 @@ async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
     name = await resolve_account_name(clients, name)
     ledger = (await find_account_cell(clients, name)).ledger
     await ledger.submit(SetAccountBan(name, is_banned=False), timeout_s=ADMIN_TIMEOUT_S)
-    await _set_enrollment_ban(clients, name, is_banned=False)
+    await _set_enrollment_ban(clients, SetAccountBan(name, is_banned=False))
     lifted_bans = []
     for ban in await list_all(ledger, ListBans):
         if ban.account == name and not ban.is_lifted and is_account_ban(ban.cause, ban.detail):
@@ -342,16 +350,22 @@ async def _list_bans(cell: CellClients, worker_id: int) -> list[Ban]:
     return [ban for ban in await list_all(cell.ledger, ListBans) if ban.worker_id == worker_id]
 
 
-async def _submit_ban(clients: Clients, worker_id: int, detail: str) -> Ban:
-    ledger = (await find_worker_cell(clients, worker_id)).ledger
-    command = AddBan(worker_id, detail[:MAX_BAN_DETAIL_LENGTH], SAMPLES_PER_SHORT_COMMAND)
-    return await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+async def _wait_for_pending_bans(ledger: LedgerClient) -> None:
+    count = await ledger.query(CountPendingBans(), timeout_s=ADMIN_TIMEOUT_S)
+    while known_count := count:
+        query = CountPendingBans(known_count)
+        count = await ledger.query(query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S)
+        if count == known_count:
+            raise UnavailableError(
+                f"cell 0 has not confirmed {count} bans, which the loss of their cell would undo; "
+                "repeat the command once that cell reaches cell 0"
+            )
 
 
-async def _set_enrollment_ban(clients: Clients, name: str, *, is_banned: bool) -> None:
+async def _set_enrollment_ban(clients: Clients, command: SetAccountBan) -> None:
     """Machines enroll in cell 0. It lacks only accounts that can enroll no second machine."""
     try:
-        await clients.ledger.submit(SetAccountBan(name, is_banned), timeout_s=ADMIN_TIMEOUT_S)
+        await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     except RefusedError as error:
         if error.reason is not Reason.NOT_FOUND:
             raise

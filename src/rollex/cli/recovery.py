@@ -122,7 +122,7 @@ def _print_losses(backup: "SurvivorBackup") -> None:
     for index in backup.conflicting_cell_indexes:
         print(f"Cell {index} and cell 0 disagree, because one lacks the other's last commands.")
     for index, count in backup.lost_ban_counts.items():
-        print(f"Cell {index} has lost at least {count} bans, which it had reported to cell 0.")
+        print(f"Cell {index} has lost the records of {count} bans, which cell 0 will repeat.")
     _print_checkpoints(backup)
 
 

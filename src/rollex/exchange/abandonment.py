@@ -74,7 +74,10 @@ def _release_machines(state: State, index: int, remote: RemoteCell) -> None:
         if key in banned_keys or account.is_banned:
             banned_workers.append(worker)
     # The account of a banned key that has no record here is unknown, so it may be any of these.
-    for name, owner in () if banned_keys <= cell.worker_ids_by_key.keys() else accounts.items():
+    # A root that was migrated from 0.6.0 has no keys until the cell's next report.
+    has_all_keys = len(remote.ban_keys) >= remote.report.ban_count
+    are_accounts_known = has_all_keys and banned_keys <= cell.worker_ids_by_key.keys()
+    for name, owner in () if are_accounts_known else accounts.items():
         if owner == index and name in cell.accounts:
             cell.accounts[name].prior_reputation = 0
             start_account_probation(cell, cell.accounts[name], 0)

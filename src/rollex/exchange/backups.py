@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.runs import end_work_in_flight
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.updates import get_reported_key
 from rollex.exchange.cell.verification.checks import list_audit_versions, list_lasting_checks
 from rollex.exchange.cell.verification.state import CheckId
 from rollex.exchange.clients import ClientTable
@@ -80,6 +81,10 @@ def begin_restored_run(
     state.cell.skipped_worker_id_count = _count_skipped_worker_ids(state.cell, run_id)
     for each in (state, *remote_states):
         _detach_from_run(each, RunSeries() if root.run else RunSeries(run_id, ended_count=1))
+    for index, remote in enumerate(remote_states, start=1):
+        if (known := root.remote_cells.get(index)) is not None:
+            # A backup of 0.6.0 has no keys, and the cell may be abandoned before it reports.
+            known.ban_keys += map(get_reported_key, remote.cell.bans[len(known.ban_keys) :])
     root.epoch = max(root.epoch + 1, epoch)
     if (run := root.run) is None:
         return

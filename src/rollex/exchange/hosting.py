@@ -3,13 +3,17 @@
 from itertools import islice
 
 from rollex.exchange import disk_limit, eviction, uploads
-from rollex.exchange.cell import accounts, reports, ticks
-from rollex.exchange.cell.bans import set_evidence_route
+from rollex.exchange.cell import accounts, bans, reports, ticks
 from rollex.exchange.cell.batches import claims
-from rollex.exchange.cell.batches.seals import prepare_batch
+from rollex.exchange.cell.batches.seals import (
+    abort_batch,
+    list_invalid_batch_ids,
+    prepare_batch,
+    prepare_part,
+)
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.retention.disk_space import count_evidence_payloads
-from rollex.exchange.cell.verification.checks import list_audit_versions, list_suspected_batch_ids
+from rollex.exchange.cell.verification.checks import list_audit_versions
 from rollex.exchange.moves import finish_moves
 from rollex.exchange.root import backups, cells, invites, learner, versions
 from rollex.exchange.root.batches import (
@@ -24,7 +28,7 @@ from rollex.exchange.root.checkpoints import rotate_checkpoints
 from rollex.exchange.root.evidence import keep_evidence_weights
 from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, State
-from rollex.protocol.batches import CommittedBatch, SampleCounts, SealedBatch
+from rollex.protocol.batches import BatchId, CommittedBatch, PreparedPart, SampleCounts, SealedBatch
 from rollex.protocol.cells import (
     CELL_TIMEOUT_MS,
     CellReport,
@@ -41,6 +45,7 @@ from rollex.protocol.commands import (
     EndStaging,
     ImportAccounts,
     OpenSession,
+    PrepareBatch,
     PublishVersion,
     RecordBackup,
     ReportCell,
@@ -88,53 +93,70 @@ def open_session(state: State, command: OpenSession) -> Resumption:
     return resumption
 
 
+def prepare_valid_part(state: State, command: PrepareBatch) -> PreparedPart:
+    """The ID of a batch that a ban has aborted gets no other contents."""
+    _check_not_refused(command.request.batch_id, state.root.refused_batch_ids)
+    return prepare_part(state.cell, command)
+
+
 def seal_batch(state: State, command: SealBatch) -> SealedBatch:
     batch_id = command.request.batch_id
     # A refusal must have no effect, so the root's checks come first.
     learner.check_epoch(state.root, batch_id.epoch)
     if find_batch_index(state.root, batch_id) is None:
         check_open_step(state.root, batch_id)
+        _check_parts(state, CommitBatch(CommittedBatch(batch_id, (HOST_CELL_INDEX,), 0)))
     contents = prepare_batch(state.cell, command.request)
     batch = CommittedBatch(batch_id, (HOST_CELL_INDEX,), len(contents.sample_ids))
     commit = CommitBatch(batch, set_rewards=contents.set_rewards)
-    return SealedBatch(commit_prepared_batch(state, commit), contents)
+    return SealedBatch(_add_batch(state, commit), contents)
 
 
 def commit_prepared_batch(state: State, command: CommitBatch) -> int:
     if find_batch_index(state.root, command.batch.batch_id) is None:
         cells.check_forwarded_bans(state.root, command)
-        _check_ban_counts(state, command)
-        _check_suspicions(state, command.batch)
+        _check_parts(state, command)
+    return _add_batch(state, command)
+
+
+def _add_batch(state: State, command: CommitBatch) -> int:
     index = commit_batch(state.root, command.batch, command.set_rewards)
     state.root.last_seal_at_ms = state.cell.time_ms
     update_host_cell(state)
     return index
 
 
-def _check_suspicions(state: State, batch: CommittedBatch) -> None:
-    refused_ids = list_suspected_batch_ids(state.cell)
+def _check_parts(state: State, command: CommitBatch) -> None:
+    """A commit may arrive at any time after its prepare, and must not overtake a ban."""
+    root, batch = state.root, command.batch
+    for index in command.key_prefixes.keys() - {HOST_CELL_INDEX}:
+        if index not in root.remote_cells or not root.remote_cells[index].is_up(state.cell.time_ms):
+            raise RefusedError(
+                Reason.UNAVAILABLE, f"cell {index} is down, and may have banned a worker"
+            )
+    refused_ids = root.refused_batch_ids + list_invalid_batch_ids(state.cell)
     for index in batch.cell_indexes:
-        if (remote := state.root.remote_cells.get(index)) is not None:
+        if (remote := root.remote_cells.get(index)) is not None:
             refused_ids += remote.refused_batch_ids
     # A batch without parts withdraws the one that was refused.
-    if batch.cell_indexes and batch.batch_id in refused_ids:
+    if batch.cell_indexes:
+        _check_not_refused(batch.batch_id, refused_ids)
+
+
+def _check_not_refused(batch_id: BatchId, refused_ids: list[BatchId]) -> None:
+    if batch_id in refused_ids:
         raise RefusedError(
-            Reason.UNAVAILABLE, f"a worker of {batch.batch_id} was suspected after the prepare"
+            Reason.UNAVAILABLE, f"a worker of {batch_id} was banned or suspected after the prepare"
         )
 
 
-def _check_ban_counts(state: State, command: CommitBatch) -> None:
-    """A commit may arrive at any time after its prepare, and must not overtake a ban."""
-    ban_counts = {HOST_CELL_INDEX: len(state.cell.bans)}
-    for index, remote in state.root.remote_cells.items():
-        if remote.is_up(state.cell.time_ms):
-            ban_counts[index] = remote.report.ban_count
-    for index, prepared_count in command.ban_counts.items():
-        if index not in ban_counts or ban_counts[index] > prepared_count:
-            raise RefusedError(
-                Reason.UNAVAILABLE,
-                f"cell {index} is down, or has banned a worker since the prepare",
-            )
+def abort_banned_batches(state: State) -> None:
+    """Call after new bans. Cell 0 need not wait for the ranks, which may have stopped."""
+    if state.cell.cell_index == HOST_CELL_INDEX:
+        batch_ids = list_invalid_batch_ids(state.cell)
+        cells.refuse_host_batches(state.root, batch_ids)
+        for batch_id in batch_ids:
+            abort_batch(state.cell, batch_id)
 
 
 def publish_version(state: State, command: PublishVersion) -> None:
@@ -283,7 +305,7 @@ def set_account_ban(state: State, command: SetAccountBan) -> Account:
     is_new = command.account not in state.cell.accounts
     if is_new and any(each.account == command.account for each in state.root.invites.values()):
         accounts.ensure_account(state.cell, command.account)
-    return accounts.set_account_ban(state.cell, command)
+    return bans.set_account_ban(state.cell, command)
 
 
 def get_status(state: State, query: GetStatus) -> Status:
@@ -306,7 +328,7 @@ def keep_evidence(state: State, ban_index: int) -> None:
     if (evidence := cell.bans[ban_index].evidence) is None or cell.cell_index != HOST_CELL_INDEX:
         return
     route = keep_evidence_weights(root, cell, HOST_CELL_INDEX, ban_index, evidence.sample)
-    set_evidence_route(cell, ban_index, route)
+    bans.set_evidence_route(cell, ban_index, route)
     eviction.limit_evidence(state)
 
 

@@ -63,6 +63,9 @@ _CONDITIONS: dict[type, Callable[[State, Any], bool]] = {
     queries.HasPreparedSamples: lambda state, query: (
         not bans.has_prepared_samples(state.cell, query)
     ),
+    queries.CountPendingBans: lambda state, query: (
+        bans.count_pending_bans(state.cell, query) != query.known_count
+    ),
     queries.ListBanChanges: lambda state, query: bans.has_ban_changes(state.cell, query),
     queries.ListSteps: lambda state, query: state.cell.version > query.after_version,
     queries.ReadSamples: lambda state, query: archive.can_read_samples(state.cell, query),

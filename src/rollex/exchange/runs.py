@@ -1,9 +1,10 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
+from rollex.exchange.cell.batches.seals import list_invalid_batch_ids
 from rollex.exchange.cell.retention.disk_space import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
-from rollex.exchange.cell.verification.checks import list_audit_versions, list_suspected_batch_ids
+from rollex.exchange.cell.verification.checks import list_audit_versions
 from rollex.exchange.cell.verification.delays import describe_pending_checks
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.root import backups, checkpoints
@@ -175,9 +176,9 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
         state.cell = end_cell_run(state.cell, update.series, update.ended_batch_ids)
     report = apply_update(state.cell, update)
     report.progress = get_progress(state.cell)
-    state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
+    state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_key_count)
     report.audit_versions = list_audit_versions(state.cell)
-    report.suspected_batch_ids = list_suspected_batch_ids(state.cell)
+    report.suspected_batch_ids = list_invalid_batch_ids(state.cell)
     report.suspected_worker_ids = [*state.cell.verification.suspicions][:_MAX_REPORTED_SUSPICIONS]
     if state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)

@@ -9,7 +9,7 @@ from collections.abc import Container, Sequence
 from rollex.exchange.backups import reconcile_cell
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.updates import get_run_position
+from rollex.exchange.cell.updates import get_reported_key, get_run_position
 from rollex.exchange.moves import transfer_account
 from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.runs import end_run
@@ -20,7 +20,12 @@ from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import LOST_RECORDS_RUN_ID
-from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause, Checkpoint
+from rollex.protocol.records import (
+    ABANDONED_BAN_DETAIL,
+    OVERTAKEN_ENROLLMENT_DETAIL,
+    BanCause,
+    Checkpoint,
+)
 
 
 def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: list[str]) -> bool:
@@ -61,7 +66,12 @@ def end_incomplete_run(
         known = state.root.remote_cells.setdefault(index, RemoteCell(CellReport(index)))
         remote.cell = end_cell_run(remote.cell, state.cell.run_series, known.ended_batch_ids)
         state.root.epoch = max(state.root.epoch, remote.cell.epoch)
-        pending_bans = known.forwarded_bans[remote.cell.forwarded_ban_count :]
+        # A forwarded ban that the cell has lost is also among the keys, and keeps its cause.
+        lost_keys = filter(None, known.ban_keys[len(remote.cell.bans) :])
+        pending_bans = [
+            *known.forwarded_bans[remote.cell.forwarded_ban_count :],
+            *(ForwardedBan(key, BanCause.OPERATOR, ABANDONED_BAN_DETAIL) for key in lost_keys),
+        ]
         _adopt_members(state, remote.cell, index)
         _forward_bans(state, remote.cell, index, pending_bans)
     return dropped
@@ -98,11 +108,13 @@ def _is_at_or_before(manifest: Manifest, other: Manifest) -> bool:
 def _adopt_members(state: State, cell: CellState, index: int) -> None:
     """Make the root's record of a cell match it, and repeat each move that either has seen.
 
-    A machine that neither log has enrolls again.
+    A machine that the cell has lost enrolls again, which takes no further use of its invite.
     """
     root, host_cell, keys = state.root, state.cell, cell.worker_ids_by_key
     report = CellReport(index, worker_count=len(cell.workers), ban_count=len(cell.bans))
     root.remote_cells[index] = RemoteCell(report, root.remote_cells[index].gateway_urls)
+    root.remote_cells[index].ban_keys = [*map(get_reported_key, cell.bans)]
+    known_keys = [key for key, owner in root.cell_indexes_by_key.items() if owner == index]
     root.cell_indexes_by_key = {k: i for k, i in root.cell_indexes_by_key.items() if i != index}
     for worker in cell.workers.values():
         root.cell_indexes_by_key.setdefault(worker.public_key, index)
@@ -118,17 +130,26 @@ def _adopt_members(state: State, cell: CellState, index: int) -> None:
         root.moves.pop(name, None)
         root.move_suspensions.pop(name, None)
         transfer_account(state, account, index, keys)
+    root.bans_by_returning_key |= {
+        k: False for k in known_keys if k not in root.cell_indexes_by_key
+    }
 
 
 def _forward_bans(
     state: State, cell: CellState, index: int, pending_bans: list[ForwardedBan]
 ) -> None:
-    """Send the cell the bans of machines and of accounts that only cell 0 has."""
+    """Send the cell the bans of machines and of accounts that only cell 0 has.
+
+    That of a machine which the cell has lost is repeated when the machine enrolls.
+    """
     remote = state.root.remote_cells[index]
     accounts_by_key = {each.public_key: each.account for each in cell.workers.values()}
     accounts_by_key |= {each.public_key: each.account for each in remote.enrollments}
     banned_names = {name for name, each in state.cell.accounts.items() if each.is_banned}
     banned_names -= {name for name, each in cell.accounts.items() if each.is_banned}
+    for ban in pending_bans:
+        if ban.public_key not in accounts_by_key:
+            state.root.bans_by_returning_key[ban.public_key] = True
     cell.forwarded_ban_count = 0
     remote.forwarded_bans = [ban for ban in pending_bans if ban.public_key in accounts_by_key]
     remote.forwarded_bans += (

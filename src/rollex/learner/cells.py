@@ -100,7 +100,7 @@ class MultiCellSupply:
         command = CommitBatch(
             batch,
             {link.index: part.forwarded_ban_count for link, part in parts.items()},
-            {link.index: part.ban_count for link, part in parts.items()},
+            {link.index: part.key_prefixes for link, part in parts.items()},
             contents.set_rewards,
         )
         index, is_withdrawn = await self._commit_batch(command)

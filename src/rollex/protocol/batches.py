@@ -99,10 +99,13 @@ class BatchContents(Struct, array_like=True):
             add_set_rewards(self.set_rewards, key, statistics)
 
 
-class PreparedPart(BatchContents, array_like=True):
-    """`ban_count` is the cell's at the prepare, or 0 if the cell had prepared the part before."""
+KEY_PREFIX_BYTES = 4
 
-    ban_count: int = 0
+
+class PreparedPart(BatchContents, array_like=True):
+    """Outside cell 0, `key_prefixes` joins the first bytes of the keys of the part's workers."""
+
+    key_prefixes: bytes = b""
 
 
 class SealedBatch(Struct):

@@ -187,9 +187,9 @@ class CellReport(Struct):
     # The versions whose weights the cell's pending audits need.
     audit_versions: list[int] | UnsetType = UNSET
     progress: CellProgress | UnsetType = UNSET
-    # The prepared batches with a sample of a worker whose ban has a pending vote.
+    # The prepared batches that a ban, or a pending vote for one, has made invalid.
     suspected_batch_ids: list[BatchId] = []
-    # The first workers with such a vote, for a `run new` that cannot reach the cell.
+    # The first workers with a pending vote, for a `run new` that cannot reach the cell.
     suspected_worker_ids: list[int] = []
     # By ban index from `CellUpdate.ban_key_count` on, the worker's key, or b"" if it is lifted.
     ban_keys: dict[int, bytes] = {}

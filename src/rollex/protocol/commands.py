@@ -445,8 +445,8 @@ class CommitBatch(Command[int]):
     """In the root: adds a prepared batch to the open step, and gives its index there.
 
     If the step already has a batch with that ID, it stays, and its index is given. It is refused
-    if a part was prepared without a ban that the root has forwarded. For a cell in `ban_counts`, it
-    is also refused if the cell has had another ban since, or is down and so may have had one.
+    if the root knows of a ban or a suspicion that touches a part. For a cell in `key_prefixes`, it
+    is also refused if the cell is down, and so may have had one.
     """
 
     role = Role.LEARNER
@@ -455,7 +455,7 @@ class CommitBatch(Command[int]):
     batch: CommittedBatch
     # By cell.
     forwarded_ban_counts: dict[int, int] = {}
-    ban_counts: dict[int, int] = {}
+    key_prefixes: dict[int, bytes] = {}
     # Those of the parts, merged.
     set_rewards: SetRewards = {}
 
@@ -752,12 +752,16 @@ class AddBan(Command[Ban]):
 
 
 class SetAccountBan(Command[Account]):
-    """Decides whether the account may enroll machines. `AddBan` bans those that it has."""
+    """Decides whether the account may enroll machines. A ban also bans those that it has.
+
+    No later seal takes their samples. Their bans are listed once `CountPendingBans` gives 0.
+    """
 
     result_type = Account
 
     account: str
     is_banned: bool
+    detail: Annotated[str, Meta(max_length=MAX_BAN_DETAIL_LENGTH)] = ""
 
 
 class AbandonCells(Command[None]):

@@ -434,6 +434,14 @@ class HasPreparedSamples(Query[bool]):
     worker_id: int
 
 
+class CountPendingBans(Query[int]):
+    """The bans that are queued or unknown to the root. A long poll waits for another count."""
+
+    result_type = int
+
+    known_count: int = 0
+
+
 class ListSuspectedWorkers(Query[list[int]]):
     """The IDs of the workers for whose ban a host has voted on a pending check.
 

@@ -194,7 +194,7 @@ class BanCause(StrEnum):
 # The details of the bans that come from `rollex ban add --account`: the start of those that it
 # submits, and that of a machine whose enrollment it has overtaken.
 ACCOUNT_BAN_PREFIX = "account ban: "
-ABANDONED_BAN_DETAIL = "it had a ban in a cell that is abandoned"
+ABANDONED_BAN_DETAIL = "it had a ban in a cell that has lost its data"
 OVERTAKEN_ENROLLMENT_DETAIL = "its account is banned"
 
 

@@ -68,7 +68,8 @@ async def test_seal_whose_commit_follows_a_suspicion_is_empty(monkeypatch):
 
 def commit_part(logs):
     batch = CommittedBatch(logs.request.batch_id, (CELL_INDEX,), 2)
-    return logs.host.apply(commands.CommitBatch(batch, {}, {CELL_INDEX: logs.contents.ban_count}))
+    prefixes = {CELL_INDEX: logs.contents.key_prefixes}
+    return logs.host.apply(commands.CommitBatch(batch, {}, prefixes))
 
 
 def reconcile_cell(logs):
@@ -86,7 +87,8 @@ def test_root_commits_a_remote_part_only_if_it_knows_of_no_ban_since(event):
     if event is None:
         assert commit_part(logs) == 0
     else:
-        with pytest.raises(RefusedError, match="cell 1 is down, or has banned a worker"):
+        detail = "cell 1 is down" if event == "no report" else "was banned"
+        with pytest.raises(RefusedError, match=detail):
             commit_part(logs)
 
 
@@ -109,24 +111,13 @@ def test_no_reply_shows_a_ban_while_the_root_can_commit_the_workers_sample(recon
     # The first round tells the root of the ban, and the second tells the cell that it has.
     assert count_replies() == (4 if reconciliation_count == 2 else 0)
     if reconciliation_count:
-        with pytest.raises(RefusedError, match="has banned a worker"):
+        with pytest.raises(RefusedError, match="was banned"):
             commit_part(logs)
     else:
         commit_part(logs)
+        reconcile_cell(logs)
         logs.follow_root()
         assert (count_replies(), logs.cell.state.bans[0].consumed_count) == (4, 1)
-
-
-def test_ban_of_a_worker_without_a_prepared_sample_is_answered_without_the_root():
-    logs = TwoLogs()
-    logs.cell.apply(commands.ReleaseSamples(logs.cell.epoch, [], logs.request.batch_id))
-    logs.cell.claim_samples()
-    logs.cell.apply(
-        commands.PrepareBatch(logs.cell.create_seal_request([logs.leases[1].sample_id]))
-    )
-    for worker, is_pending in zip(logs.workers, [False, True], strict=True):
-        logs.cell.apply(ban := commands.AddBan(worker.worker_id, "test"))
-        assert logs.cell.exchange.is_reply_withheld(ban) is is_pending
 
 
 @pytest.mark.parametrize("reconciliation_count", range(3))

@@ -12,7 +12,7 @@ from rollex.protocol import messages
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, MoveAccounts
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.queries import GetStatus, ReadSamples
+from rollex.protocol.queries import CountPendingBans, GetStatus, ReadSamples
 from tests.integration.promises.cell_races import BAN_KINDS, RESTARTS, TWO_CELLS, Race
 from tests.support.scenario import build_fault, open_loaded_scenario, poll_until
 
@@ -47,7 +47,7 @@ async def test_steps_continue_without_a_cell_and_it_rejoins(tmp_path):
         assert (await scenario.check_promises()).quorum_outage_count == 1
 
 
-async def test_cell_bans_without_the_root_and_a_new_learner_replays(tmp_path):
+async def test_cell_shows_its_ban_once_the_root_returns_and_a_new_learner_replays(tmp_path):
     faults = [
         build_fault("kill", "learner", trigger="after_batch_read"),
         build_fault("power_loss", "cell:0"),
@@ -58,13 +58,10 @@ async def test_cell_bans_without_the_root_and_a_new_learner_replays(tmp_path):
         worker = next(w for w in scenario.workers if get_worker_cell_index(w.worker_id) == 1)
         async with scenario.apply_fault(faults[0]), scenario.apply_fault(faults[1]):
             invoked_at, ledger = time.monotonic(), scenario.system.cells[1].ledger
-            # If the worker has a prepared sample, the reply waits for the root.
             banning = asyncio.create_task(ledger.submit(AddBan(worker.worker_id, "test")))
-
-            async def count_bans():
-                return (await ledger.query(GetStatus())).ban_count
-
-            await poll_until(count_bans)
+            await poll_until(lambda: ledger.query(CountPendingBans()))
+            assert (await ledger.query(GetStatus())).ban_count == 0
+            assert not banning.done()
             ban = OperatorBan(invoked_at, time.monotonic(), worker.worker_id, False)
             scenario.system.recorder.append(ban)
         await banning

@@ -9,9 +9,10 @@ from rollex.exchange.machine import Exchange
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.replica.access import check_access
-from rollex.protocol.commands import RegisterStore, Tick
+from rollex.protocol.commands import AddBan, RegisterStore, Tick
 from rollex.protocol.envelopes import Envelope, decode_log_command
 from rollex.protocol.errors import RefusedError, RollexError
+from rollex.protocol.queries import HasPreparedSamples
 from tests.support.virtual_time import VirtualLoop
 from tests.support.volunteers import MemoryStores
 
@@ -69,6 +70,9 @@ class Log:
             self._long_polls.append((message, wait_until, reply))
         elif self.is_up and isinstance(message, Envelope):
             entry = decode_log_command(msgspec.msgpack.encode(message))
+            if isinstance(entry.command, AddBan):
+                query = HasPreparedSamples(entry.command.worker_id)
+                self._world.counters["ban of a prepared sample"] += self.exchange.query(query)
             result = self.exchange.apply_entry(entry, self._world.now)
             if not self.exchange.is_reply_withheld(entry):
                 reply(result)

@@ -36,7 +36,11 @@ SHORTCUTS = {
         ),
     ],
     "commit_overtakes_a_forwarded_ban": [
-        PlantedBug(cells.check_forwarded_bans, "len(cell.forwarded_bans)", "0")
+        PlantedBug(
+            cells.check_forwarded_bans,
+            "prefixes is None or ban.public_key[:KEY_PREFIX_BYTES] in prefixes",
+            "False",
+        )
     ],
     "new_run_forgets_unconfirmed_commits": [
         PlantedBug(runs.end_run, "root.unconfirmed_batch_ids.get(index, [])", "[]")

@@ -257,8 +257,6 @@ class System:
         log = self.logs[get_worker_cell_index(worker_id)]
         await log.connect(CLIENT, Role.OPERATOR).ledger.submit(AddBan(worker_id, ""))
         self.volunteers.record_ban(worker_id)
-        is_prepared = bool(log.exchange.state.cell.workers[worker_id].sample_ids)
-        self.world.counters["ban of a prepared sample"] += is_prepared
 
 
 def _draw_settings(world):

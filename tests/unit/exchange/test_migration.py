@@ -140,8 +140,8 @@ class MigratedCluster:
                 request = cell.create_seal_request(sample_ids, allow_partial=True)
                 part = cell.apply(commands.PrepareBatch(request))
                 batch = CommittedBatch(request.batch_id, (index,), len(part.sample_ids))
-                ban_counts = {index: part.forwarded_ban_count}, {index: part.ban_count}
-                self.host.apply(commands.CommitBatch(batch, *ban_counts))
+                ban_fields = {index: part.forwarded_ban_count}, {index: part.key_prefixes}
+                self.host.apply(commands.CommitBatch(batch, *ban_fields))
                 self.reconcile_cells()
 
 

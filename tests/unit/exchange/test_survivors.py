@@ -20,13 +20,13 @@ def copy_exchange(exchange):
     return Exchange.decode_snapshot(exchange.encode_snapshot())
 
 
-def recover_cells(cells):
+def recover_cells(cells, reconciliation_count=3):
     state, remote = cells.exchange.state, cells.remote.state
     assert not reconcile_survivor(state, remote, 1, ["https://1"])
     reduce_to_backup(state, [remote])
     end_incomplete_run(state, [remote], ())
     begin_restored_run(state, b"restored run ID.", 1000, [remote])
-    for _ in range(3):
+    for _ in range(reconciliation_count):
         cells.reconcile_cell()
 
 

@@ -6,10 +6,7 @@ from rollex.exchange.cell.enrollment_pacing import check_enrollment_debt
 from rollex.exchange.cell.scheduling.state import Share
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.cells import RANKED_ACCOUNT_COUNT, Enrollment
-from rollex.protocol.commands import (
-    ImportAccounts,
-    SetAccountBan,
-)
+from rollex.protocol.commands import ImportAccounts
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Credit
 from rollex.protocol.queries import GetCredits
@@ -24,14 +21,6 @@ def import_accounts(state: CellState, command: ImportAccounts) -> None:
         account = ensure_account(state, imported.name)
         account.trusted_machine_count = imported.machine_count
         account.prior_reputation = imported.reputation
-
-
-def set_account_ban(state: CellState, command: SetAccountBan) -> Account:
-    account = state.accounts.get(command.account)
-    if account is None:
-        raise RefusedError(Reason.NOT_FOUND, f"there is no account {command.account!r}")
-    account.is_banned = command.is_banned
-    return account
 
 
 def check_enrollment(state: CellState, invite: Invite, source: bytes) -> None:

@@ -9,11 +9,19 @@ from rollex.exchange.cell.scheduling.state import LeaseLoss
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.exchange.cell.verification.audits import start_account_probation
 from rollex.exchange.cell.verification.checks import remove_check
-from rollex.protocol.commands import AddBan, RemoveBan
+from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.manifests import Artifact
-from rollex.protocol.queries import BanChanges, HasPreparedSamples, ListBanChanges
-from rollex.protocol.records import Ban, BanCause, Evidence, is_account_ban
+from rollex.protocol.queries import BanChanges, CountPendingBans, HasPreparedSamples, ListBanChanges
+from rollex.protocol.records import (
+    ACCOUNT_BAN_PREFIX,
+    Account,
+    Ban,
+    BanCause,
+    Evidence,
+    is_account_ban,
+)
 from rollex.protocol.samples import Sample
 
 
@@ -29,6 +37,61 @@ def ban_worker(
 
     An active ban is replaced only by one of a higher rank, which then survives that ban's lift.
     """
+    ban_count = len(state.bans)
+    ban = _record_ban(state, worker, cause, detail, sample)
+    if len(state.bans) > ban_count:
+        start_account_probation(state, state.accounts[worker.account], audit_limit)
+    return ban
+
+
+def set_account_ban(state: CellState, command: SetAccountBan) -> Account:
+    """Queue a ban for each machine. Ticks apply them, or else the seal of a machine's sample."""
+    account = state.accounts.get(command.account)
+    if account is None:
+        raise RefusedError(Reason.NOT_FOUND, f"there is no account {command.account!r}")
+    account.is_banned = command.is_banned
+    workers = [state.workers[key] for key in account.worker_ids]
+    for worker in sorted(workers, key=lambda worker: not worker.sample_ids):
+        if not command.is_banned:
+            state.queued_bans.pop(worker.worker_id, None)
+        elif worker.ban_index is None:
+            state.queued_bans[worker.worker_id] = command.detail
+    for batch in state.batches.prepared_batches.values():
+        ban_queued_owners(state, batch.sample_ids)
+    drain_ban_queue(state, SAMPLES_PER_SHORT_COMMAND)
+    return account
+
+
+def ban_queued_owners(state: CellState, sample_ids: list[int]) -> None:
+    """Apply the queued bans of the workers that these samples belong to."""
+    for sample in filter(None, map(state.samples.get, sample_ids if state.queued_bans else ())):
+        if sample.worker_id in state.queued_bans:
+            _apply_queued_ban(state, sample.worker_id)
+
+
+def drain_ban_queue(state: CellState, limit: int) -> bool:
+    """Apply queued bans until they have ended `limit` records; return whether any remain."""
+    while state.queued_bans and limit > 0:
+        worker_id = next(iter(state.queued_bans))
+        limit -= 1 + len(state.workers[worker_id].sample_ids)
+        _apply_queued_ban(state, worker_id)
+    return bool(state.queued_bans)
+
+
+def count_pending_bans(state: CellState, _query: CountPendingBans) -> int:
+    return len(state.queued_bans) + len(state.bans) - state.confirmed_ban_count
+
+
+def _apply_queued_ban(state: CellState, worker_id: int) -> None:
+    worker, detail = state.workers[worker_id], state.queued_bans.pop(worker_id)
+    _record_ban(state, worker, BanCause.OPERATOR, ACCOUNT_BAN_PREFIX + detail, None)
+    # The account's other machines get bans of their own, so their probation begins with those.
+    start_account_probation(state, Account(worker.account, [worker_id]), 0)
+
+
+def _record_ban(
+    state: CellState, worker: Worker, cause: BanCause, detail: str, sample: Sample | None
+) -> Ban:
     time_ms = state.time_ms
     if worker.ban_index is not None:
         active = state.bans[worker.ban_index]
@@ -65,10 +128,7 @@ def ban_worker(
         ]
     else:
         _end_checks(state, worker)
-
-    account = state.accounts[worker.account]
-    account.ban_count += 1
-    start_account_probation(state, account, audit_limit)
+    state.accounts[worker.account].ban_count += 1
     return ban
 
 

@@ -87,6 +87,8 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         moved_worker_count=cell.moved_worker_count,
         skipped_worker_id_count=cell.skipped_worker_id_count,
         bans=cell.bans,
+        queued_bans=cell.queued_bans,
+        reported_ban_count=cell.reported_ban_count,
         forwarded_ban_count=cell.forwarded_ban_count,
         unbanned_worker_ids=cell.unbanned_worker_ids,
         enrollment_debts=cell.enrollment_debts,

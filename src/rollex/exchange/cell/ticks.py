@@ -1,6 +1,6 @@
 """The maintenance that a cell does as time passes."""
 
-from rollex.exchange.cell import enrollment_pacing
+from rollex.exchange.cell import bans, enrollment_pacing
 from rollex.exchange.cell.batches import seals
 from rollex.exchange.cell.retention import archive, compaction
 from rollex.exchange.cell.scheduling import (
@@ -31,6 +31,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     tasks.renew_reissue_delay_bound(state)
     volunteer_checks.cancel_overdue_volunteer_checks(state, limit)
     enrollment_pacing.drop_paid_debt(state)
+    has_more_work |= bans.drain_ban_queue(state, limit // 2)
     has_more_work |= audits.expire_holds(state, limit)
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
     has_more_work |= timeouts.expire_assignments(state, 2 * limit)

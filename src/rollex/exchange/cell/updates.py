@@ -21,7 +21,7 @@ from rollex.protocol.cells import (
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.queries import RunPosition
-from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause
+from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, Ban, BanCause
 from rollex.protocol.samples import get_page_index
 
 
@@ -49,7 +49,6 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
             state.forwarded_ban_count += 1
     ban_indexes = range(update.ban_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
     key_indexes = range(update.ban_key_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
-    bans = {index: state.bans[index] for index in key_indexes}
     return CellReport(
         state.cell_index,
         state.epoch,
@@ -64,8 +63,12 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         state.problem_weights.sequence,
         state.run_series,
         select_top_counts(state.leaderboard.values()) if update.manifest else [],
-        ban_keys={index: b"" if ban.is_lifted else ban.public_key for index, ban in bans.items()},
+        ban_keys={index: get_reported_key(state.bans[index]) for index in key_indexes},
     )
+
+
+def get_reported_key(ban: Ban) -> bytes:
+    return b"" if ban.is_lifted else ban.public_key
 
 
 def check_update(state: CellState, update: CellUpdate) -> None:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.root.batches import confirm_batches
 from rollex.exchange.root.state import RemoteCell, RootState
-from rollex.protocol.batches import BatchId
+from rollex.protocol.batches import KEY_PREFIX_BYTES, BatchId
 from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, CellReport
 from rollex.protocol.commands import CommitBatch, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
@@ -63,8 +63,17 @@ def check_forwarded_bans(state: RootState, command: CommitBatch) -> None:
     for index in command.batch.cell_indexes:
         state.check_not_abandoned(index)
         cell = state.remote_cells.get(index)
-        if cell and command.forwarded_ban_counts.get(index, 0) < len(cell.forwarded_bans):
-            raise RefusedError(Reason.UNAVAILABLE, f"cell {index} had not heard of a ban")
+        prefixes = command.key_prefixes.get(index)
+        for ban in (
+            cell.forwarded_bans[command.forwarded_ban_counts.get(index, 0) :] if cell else ()
+        ):
+            if prefixes is None or ban.public_key[:KEY_PREFIX_BYTES] in prefixes:
+                raise RefusedError(Reason.UNAVAILABLE, f"cell {index} had not heard of a ban")
+
+
+def refuse_host_batches(state: RootState, batch_ids: list[BatchId]) -> None:
+    known_ids = (key for key in state.refused_batch_ids if _is_in_open_step(state, key))
+    state.refused_batch_ids = [*known_ids, *batch_ids]
 
 
 def list_cells_ahead(state: RootState) -> list[int]:
@@ -98,8 +107,12 @@ def is_cell_current(state: RootState, cell: RemoteCell) -> bool:
     )
 
 
+def _is_in_open_step(state: RootState, batch_id: BatchId) -> bool:
+    return (batch_id.epoch, batch_id.step) == (state.epoch, state.version)
+
+
 def _can_refuse_batch(state: RootState, cell_index: int, batch_id: BatchId) -> bool:
-    return (batch_id.epoch, batch_id.step) == (state.epoch, state.version) and not any(
+    return _is_in_open_step(state, batch_id) and not any(
         batch.batch_id == batch_id and cell_index in batch.cell_indexes
         for batch in state.batches.get(batch_id.step, ())
     )

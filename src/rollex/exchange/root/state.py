@@ -202,10 +202,12 @@ class RootState(Struct):
     policy_file_blobs: BlobList = []
     learner_error: LearnerError | None = None
     abandoned_cell_indexes: list[int] = []
-    # The keys of those cells that have not enrolled again, and whether each had a ban.
+    # The keys that a cell has lost and that have not enrolled again, and whether each had a ban.
     bans_by_returning_key: dict[bytes, bool] = {}
     # See `Resumption`.
     last_inexact_version: int = 0
+    # Those that a ban has made cell 0 abort. `RemoteCell` has the other cells'.
+    refused_batch_ids: list[BatchId] = []
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)

@@ -4,10 +4,10 @@ import asyncio
 import logging
 
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.cells import CELL_REPORT_INTERVAL_S, CellReport
+from rollex.protocol.cells import CELL_REPORT_INTERVAL_S, CellReport, CellUpdate
 from rollex.protocol.commands import FollowRoot, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.queries import CountPendingBans, GetCellUpdate
 
 logger = logging.getLogger(__name__)
 
@@ -25,12 +25,12 @@ async def run_reconciler(
     while True:
         query = GetCellUpdate(cell_index, report.epoch, report.revision)
         try:
-            update = await root.query(query, wait_s=wait_s)
+            update = await _wait_for_update(root, cell, query, wait_s)
             report = await cell.submit(FollowRoot(update))
             reported_at = loop.time()
             await root.submit(ReportCell(report, gateway_urls))
             # A ban or a suspicion may be pending until the next update confirms it.
-            is_pending = report.ban_count > update.ban_count or report.suspected_batch_ids
+            is_pending = report.ban_keys or report.suspected_batch_ids
             # On a slow link, a full interval on top of two round trips exceeds `CELL_TIMEOUT_MS`.
             remaining_s = reported_at + CELL_REPORT_INTERVAL_S - loop.time()
             wait_s = 0 if is_pending else max(0, remaining_s)
@@ -43,3 +43,21 @@ async def run_reconciler(
                 logger.error("cell %d cannot follow the root: %s", cell_index, error)
                 await asyncio.sleep(_RETRY_DELAY_S)
         await asyncio.sleep(_MIN_INTERVAL_S)
+
+
+async def _wait_for_update(
+    root: LedgerClient, cell: LedgerClient, query: GetCellUpdate, wait_s: float
+) -> CellUpdate:
+    """A new ban in the cell ends the wait, because replies are withheld until its report."""
+    if wait_s > 0:
+        update = asyncio.create_task(root.query(query, wait_s=wait_s))
+        ban_count = asyncio.create_task(cell.query(CountPendingBans(), wait_s=wait_s))
+        try:
+            await asyncio.wait((update, ban_count), return_when=asyncio.FIRST_COMPLETED)
+            if update.done() or not ban_count.result():
+                return await update
+        finally:
+            update.cancel()
+            ban_count.cancel()
+            await asyncio.gather(update, ban_count, return_exceptions=True)
+    return await root.query(query)

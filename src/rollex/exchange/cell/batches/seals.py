@@ -8,6 +8,7 @@ from collections.abc import Container
 
 from msgspec.structs import asdict
 
+from rollex.exchange.cell.bans import ban_queued_owners
 from rollex.exchange.cell.batches.baselines import add_baselines, discard_unsealed_first_part
 from rollex.exchange.cell.batches.claims import check_epoch, describe_samples, list_claimed_samples
 from rollex.exchange.cell.batches.credits import credit_samples
@@ -38,10 +39,17 @@ from rollex.exchange.cell.verification.audits import (
     start_audit,
     start_probation_audits,
 )
+from rollex.exchange.cell.verification.checks import list_suspected_batch_ids
 from rollex.exchange.cell.verification.state import AuditKind
-from rollex.protocol.batches import BatchContents, BatchId, PreparedPart, StoredBatch
+from rollex.protocol.batches import (
+    KEY_PREFIX_BYTES,
+    BatchContents,
+    BatchId,
+    PreparedPart,
+    StoredBatch,
+)
 from rollex.protocol.cells import RootView
-from rollex.protocol.commands import ReleaseSamples, SealRequest
+from rollex.protocol.commands import PrepareBatch, ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch
 from rollex.protocol.records import Ban
@@ -69,6 +77,7 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
             Reason.CONFLICT if batch_id.step < state.version else Reason.UNAVAILABLE,
             f"the batch is for step {batch_id.step}, but the cell's open step is {state.version}",
         )
+    ban_queued_owners(state, request.sample_ids)
     batch = BatchContents([], {}, forwarded_ban_count=state.forwarded_ban_count)
     whole_parts, other_ids = take_whole_claims(state, request)
     for group, claim, sample_ids in whole_parts:
@@ -81,7 +90,34 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
     add_baselines(state, batch, whole_parts, parts)
     _add_members(state, batch, [sample for _, members in parts for sample in members])
     state.batches.prepared_batches[batch_id] = batch
-    return PreparedPart(**asdict(batch), ban_count=len(state.bans))
+    return batch
+
+
+def prepare_part(state: CellState, command: PrepareBatch) -> PreparedPart:
+    batch = prepare_batch(state, command.request)
+    # No ban is forwarded to cell 0, so its seals need not visit their samples.
+    samples = map(state.samples.get, batch.sample_ids if state.cell_index else ())
+    worker_ids = dict.fromkeys(sample.worker_id for sample in samples if sample)
+    prefixes = (state.workers[key].public_key[:KEY_PREFIX_BYTES] for key in worker_ids)
+    return PreparedPart(**asdict(batch), key_prefixes=b"".join(prefixes))
+
+
+def list_invalid_batch_ids(state: CellState) -> list[BatchId]:
+    """Return the prepared batches with a sample that a seal would no longer take.
+
+    After the prepare, its worker was banned or suspected, or it became due for an audit.
+    """
+    suspected_ids, queue = list_suspected_batch_ids(state), state.verification.probation_queue
+    return [
+        batch_id
+        for batch_id, batch in state.batches.prepared_batches.items()
+        if batch_id in suspected_ids
+        or any(map(state.batches.prepared_ids.__getitem__, batch.sample_ids))
+        or any(
+            sample.worker_id in queue and not sample.is_reexecuted
+            for sample in state.samples.find_all(batch.sample_ids if queue else [])
+        )
+    ]
 
 
 def resolve_batches(state: CellState, view: RootView) -> None:

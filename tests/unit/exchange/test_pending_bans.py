@@ -1,0 +1,120 @@
+"""A ban outside cell 0 shows only once the root has it, and then outlives the cell's data."""
+
+import pytest
+
+from rollex.exchange.backups import begin_restored_run
+from rollex.protocol import commands, operations, queries
+from rollex.protocol.cells import WORKER_IDS_PER_CELL
+from rollex.protocol.errors import Reason
+from tests.support.exchange import HOST, create_publication, create_upload, hash_text
+from tests.unit.exchange.test_abandoned_cells import abandon_cell, attach_key
+from tests.unit.exchange.test_cells import TwoCells
+from tests.unit.exchange.test_survivors import copy_exchange, recover_cells
+
+BANNED_ID, OTHER_ID = WORKER_IDS_PER_CELL, WORKER_IDS_PER_CELL + 1
+
+
+def create_cells():
+    """Cell 1 has the machines "b" and "c", which have used up the invite of their account."""
+    cells = TwoCells()
+    cells.import_account("lab", 2)
+    assert [cells.enroll_key("a"), *(cells.enroll_key(name, "lab") for name in "bc")] == [0, 1, 1]
+    cells.reconcile_cell()
+    return cells
+
+
+def list_worker_requests(name, worker_id):
+    demand = operations.LeaseRequest(worker_id, 1, 0, 1, 0, 1)
+    reveal = operations.RevealSample(worker_id, None, b"", b"", 0, 0)
+    attachment = operations.AttachSession(hash_text(name), 1, hash_text("lab"), name, 1, [])
+    return [
+        commands.AddBan(worker_id, "test"),
+        queries.ScreenApplicants([queries.Applicant(hash_text(name), hash_text("lab"), b"")]),
+        commands.Intake([attachment]),
+        commands.Intake([operations.UpdateSessions(1, 1, [demand])]),
+        commands.Intake([operations.CheckCommit(worker_id, None)]),
+        commands.Intake([operations.RevealBundle([], [reveal])]),
+        commands.Intake([operations.ReleaseLeases(worker_id, 1, None)]),
+    ]
+
+
+def test_no_reply_shows_a_ban_that_the_root_lacks():
+    cells = create_cells()
+    cells.remote.apply(commands.AddBan(BANNED_ID, "test"), 0)
+    requests = [
+        *list_worker_requests("b", BANNED_ID),
+        commands.ReportVerdicts(HOST, 1, [commands.Verdict(1, True, commands.Outcome.FAIL)]),
+        *(queries.ListBans(), queries.ListWorkers(), queries.ListBanChanges()),
+        *(queries.ListAccounts(), queries.GetLeaderboard(), queries.ReadSamples([1])),
+    ]
+    # The first round tells the root of the ban, and the second tells the cell that it has.
+    for is_pending in (True, True, False):
+        assert {*map(cells.remote.is_reply_withheld, requests)} == {is_pending}
+        status = cells.remote.query(queries.GetStatus())
+        assert status.ban_count == status.banned_worker_count == (not is_pending)
+        assert cells.remote.is_ready(queries.CountPendingBans()) == is_pending
+        cells.reconcile_cell()
+
+
+def test_pending_ban_delays_no_other_worker():
+    cells = create_cells()
+    cells.remote.apply(commands.AddBan(BANNED_ID, "test"), 0)
+    assert not any(map(cells.remote.is_reply_withheld, list_worker_requests("c", OTHER_ID)))
+
+
+def report_ban(cells):
+    cells.remote.apply(commands.AddBan(BANNED_ID, "test"), 0)
+    cells.reconcile_cell()
+
+
+def test_survivor_that_lacks_a_reported_ban_gets_it_back():
+    cells = create_cells()
+    survivor = copy_exchange(cells.remote)
+    report_ban(cells)
+    cells.remote = survivor
+    recover_cells(cells)
+    assert [w.is_banned for w in cells.remote.query(queries.ListWorkers())] == [True, False]
+
+
+def test_machines_that_a_survivor_lacks_enroll_again_with_their_bans():
+    survivor, cells = TwoCells().remote, create_cells()
+    run = cells.root.run
+    report_ban(cells)
+    cells.remote = survivor
+    recover_cells(cells)
+    cells.apply(commands.ResumeInvites([hash_text("lab")]))
+    for node_index in range(3):
+        cells.state.blobs.incarnations[node_index] = 1
+    cells.root.start_point, uploads = None, [create_upload("problems")]
+    cells.apply(commands.CreateRun(run, uploads, cells.settings, bytes(32), create_publication(0)))
+
+    assert [attach_key(cells, name, "lab").reason for name in "bc"] == [Reason.OTHER_CELL] * 2
+
+    cells.reconcile_cell()
+    assert [w.is_banned for w in cells.remote.query(queries.ListWorkers())] == [True, False]
+    assert attach_key(cells, "d", "lab").reason is Reason.INVALID_INVITE
+
+
+def test_ban_that_a_survivor_has_outlives_a_later_loss_of_the_cell():
+    cells = create_cells()
+    report_ban(cells)
+    survivor = copy_exchange(cells.remote)
+    cells.remote.apply(commands.AddBan(OTHER_ID, "test"), 0)
+    cells.reconcile_cell()
+    cells.remote = survivor
+    recover_cells(cells, reconciliation_count=0)
+    abandon_cell(cells)
+    assert cells.root.bans_by_returning_key == {hash_text("b"): True, hash_text("c"): True}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_root_without_the_keys_of_its_bans_trusts_no_account_of_the_cell(is_restored):
+    cells = create_cells()
+    report_ban(cells)
+    # As after the migration from 0.6.0.
+    cells.root.remote_cells[1].ban_keys = []
+    if is_restored:
+        begin_restored_run(cells.exchange.state, b"restored run ID.", 1000, [cells.remote.state])
+    abandon_cell(cells)
+    assert cells.state.accounts["lab"].prior_reputation == 0
+    assert cells.root.bans_by_returning_key[hash_text("b")] == is_restored
