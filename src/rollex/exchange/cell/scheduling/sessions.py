@@ -11,7 +11,7 @@ from rollex.exchange.cell.scheduling.leases import abandon_sample, hold_lease, l
 from rollex.exchange.cell.scheduling.losses import record_worker_error
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.tasks import is_task_open, take_open_task
-from rollex.exchange.cell.scheduling.throttling import record_session
+from rollex.exchange.cell.scheduling.throttling import count_allowed_leases, record_session
 from rollex.exchange.cell.scheduling.watches import (
     SESSION_TIMEOUT_MS,
     expire_gateway,
@@ -89,8 +89,10 @@ def detach_session(state: CellState, operation: DetachSession) -> None:
 
 
 def end_session(state: CellState, session: Session, loss: LeaseLoss) -> None:
-    for sample_id in list(session.leases):
-        lose_lease(state, state.samples[sample_id], loss)
+    for sample in state.samples.find_all([*session.leases]):
+        if sample.repeated_sample_id is None:
+            state.get_group(sample.task_id).interrupted_ids += (sample.sample_id,)
+        lose_lease(state, sample, loss)
     del state.scheduling.sessions[session.session_id]
     remove_watch(state.scheduling, session)
     worker = state.workers[session.worker_id]
@@ -149,20 +151,29 @@ def _open_session(state: CellState, worker: Worker, operation: AttachSession) ->
 
 
 def _resume_lease(state: CellState, session: Session, sample_id: int) -> bool:
-    """Return whether the sample is still worth finishing, and hold it again if it was lost."""
+    """Return whether the sample is still worth finishing.
+
+    A lost lease is held again only once, if it ended with its session, and within the session's
+    limit. Otherwise a worker could keep the task, and its group's, from all others.
+    """
     sample = state.samples.get(sample_id)
     if sample is None or sample.worker_id != session.worker_id:
         return False
     if sample.session_id:
         return True
-    can_resume = (
+    can_win = (
         sample.state < ACKNOWLEDGED
         and state.is_fresh(sample)
         # The overdue scan visits each lease once.
         and sample_id > state.scheduling.overdue_cursor
         and is_task_open(state, sample.task_id)
     )
-    if can_resume:
-        take_open_task(state, state.get_group(sample.task_id), sample.task_id, sample_id)
-        hold_lease(state.scheduling, state.workers[session.worker_id], session, sample)
-    return can_resume
+    if not can_win:
+        return False
+    group, worker = state.get_group(sample.task_id), state.workers[session.worker_id]
+    is_interrupted = sample_id in group.interrupted_ids and sample_id not in group.resumed_ids
+    if is_interrupted and count_allowed_leases(state, worker, session):
+        group.resumed_ids += (sample_id,)
+        take_open_task(state, group, sample.task_id, sample_id)
+        hold_lease(state.scheduling, worker, session, sample)
+    return True

@@ -123,6 +123,9 @@ class Group(Struct, array_like=True, gc=False):
     age_outs: TaskWorkerPairs = ()
     # Valid while `claimed_count` equals its `statistics.count`. None once a member is prepared.
     whole_claim: WholeClaim | None = None
+    # The samples that lost their lease with their session, and those that have resumed it since.
+    interrupted_ids: tuple[int, ...] = ()
+    resumed_ids: tuple[int, ...] = ()
 
 
 class Gateway(Struct, array_like=True):
