@@ -1,7 +1,8 @@
 """Takes the pieces of the current transfer from whichever peers offer them.
 
 A link has one piece in progress at a time. So a source that stalls delays that piece until it is
-overdue, and then costs nothing more; no link needs a timeout.
+overdue, and then costs nothing more; no link needs a timeout. A withdrawal can delay a piece as
+long, so a source is allowed only a few in each transfer.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.swarm import (
@@ -26,6 +28,8 @@ from rollex.weights.swarm.pieces import decode_mask, encode_mask, find_piece
 from rollex.weights.swarm.transfer import RECEIVED_BYTES, Transfer
 
 _CANDIDATE_COUNT = 4
+# An honest source withdraws a piece when it drops a file, which it may then download again.
+MAX_WITHDRAWAL_COUNT = 2
 _PEER_BYTES = RECEIVED_BYTES.labels("peer")
 
 
@@ -52,6 +56,14 @@ class _Source:
     # Both of the current transfer.
     offered_mask: int = 0
     byte_count: int = 0
+    withdrawal_counts: WeakKeyDictionary[Transfer, int] = field(default_factory=WeakKeyDictionary)
+
+    def get_open_mask(self, transfer: Transfer) -> int:
+        is_excluded = self.withdrawal_counts.get(transfer, 0) >= MAX_WITHDRAWAL_COUNT
+        return 0 if is_excluded else transfer.open_mask
+
+    def describe_request(self, transfer: Transfer | None) -> tuple[bytes, int]:
+        return (transfer.index_digest, self.get_open_mask(transfer)) if transfer else (bytes(32), 0)
 
 
 class Downloader:
@@ -99,6 +111,8 @@ class Downloader:
             if message.data:
                 self._add_data(source, source.piece, message.data)
             else:
+                counts, transfer = source.withdrawal_counts, source.piece.transfer
+                counts[transfer] = counts.get(transfer, 0) + 1
                 _release_piece(source)
         elif isinstance(message, PiecesOffered) and source.piece is None:
             source.waiting_offer = message
@@ -107,15 +121,13 @@ class Downloader:
             raise CorruptDataError(f"a source sent an unexpected {type(message).__name__}")
 
     def _announce_to(self, source: _Source, *, is_reply: bool = False) -> None:
-        transfer = self._transfer
-        digest, mask = (transfer.index_digest, transfer.open_mask) if transfer else (bytes(32), 0)
+        digest, mask = source.describe_request(self._transfer)
         if mask or is_reply or source.is_asked:
             source.is_asked = mask > 0
             source.link.send_message(PiecesMissing(digest, encode_mask(mask), is_reply))
 
     def _announce_forwarded(self, source: _Source) -> None:
-        transfer = self._forwarded
-        digest, mask = (transfer.index_digest, transfer.open_mask) if transfer else (bytes(32), 0)
+        digest, mask = source.describe_request(self._forwarded)
         if mask or source.is_asked_to_forward:
             source.is_asked_to_forward = mask > 0
             source.link.send_message(PiecesMissing(digest, encode_mask(mask), is_forwarded=True))
@@ -132,7 +144,7 @@ class Downloader:
             transfer = forwarded
         else:
             source.offered_mask = offered_mask = 0
-        if transfer is None or not (mask := offered_mask & transfer.open_mask):
+        if transfer is None or not (mask := offered_mask & source.get_open_mask(transfer)):
             # The reply prompts the next offer, so it comes last.
             self._announce_forwarded(source)
             self._announce_to(source, is_reply=True)
