@@ -32,7 +32,6 @@ _WEIGHTS_PATH = "/v1/weight-reachability"
 _POLL_INTERVAL_S = 0.2
 # Longer than an election, including the time that it takes to notice a silent leader.
 _STALL_S = 1.4
-_LEADER_TIMEOUT_S = 0.3
 _PROBE_TIMEOUT_S = 0.5
 _MAX_REPLY_BYTES = 32
 # When an outage ends, another gateway may be answered a moment before this one.
@@ -139,25 +138,19 @@ class IsolationMonitor:
         return is_stalled and await self._is_any_served(_WEIGHTS_PATH)
 
     async def _is_partitioned_from_ledger(self) -> bool:
-        if self._intake.ledger_calls.get_stall_s() < _STALL_S:
+        if not _is_unanswered(self._intake.ledger_calls):
             return False
         has_leader, is_served = await asyncio.gather(
             self._probe_leader(), self._is_any_served(_LEDGER_PATH)
         )
-        return is_served and not has_leader
+        return is_served and not has_leader and _is_unanswered(self._intake.ledger_calls)
 
     async def _is_partitioned_from_stores(self) -> bool:
-        calls = self._intake.store_calls
-        is_stalled = min(calls.get_stall_s(), calls.get_answer_age_s()) >= _STALL_S
-        return is_stalled and await self._is_any_served(_STORES_PATH)
+        return _is_unanswered(self._intake.store_calls) and await self._is_any_served(_STORES_PATH)
 
     async def _probe_leader(self) -> bool:
         """A leader that answers is only overloaded, and moving workers would add to its load."""
-        try:
-            async with asyncio.timeout(_LEADER_TIMEOUT_S):
-                statuses = await self._ledger.get_node_statuses()
-        except TimeoutError:
-            return False
+        statuses = await self._ledger.get_node_statuses()
         return any(status is not None and status.role == "leader" for status in statuses)
 
     async def _is_any_served(self, path: str) -> bool:
@@ -173,3 +166,8 @@ class IsolationMonitor:
                 return float(await response.content.read(_MAX_REPLY_BYTES))
         except (aiohttp.ClientError, TimeoutError, ValueError):
             return math.inf
+
+
+def _is_unanswered(calls: CallTracker) -> bool:
+    """A service that answers some calls late is overloaded, and not out of reach."""
+    return min(calls.get_stall_s(), calls.get_answer_age_s()) >= _STALL_S

@@ -13,6 +13,7 @@ from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import IsolationMonitor
 from rollex.gateway.server import run_gateway as run_gateway_server
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.replicas import STATUS_TIMEOUT_S
 from rollex.protocol.operations import DetachSession
 from rollex.transport.http import serve_http
 from tests.support.volunteers import cancel_task, open_memory_cluster
@@ -26,9 +27,10 @@ class SwitchableLedger:
         self.is_overloaded = False
 
     async def get_node_statuses(self):
-        if not self.is_overloaded:
-            await self.is_reachable.wait()
-        return [SimpleNamespace(role="leader"), None, None]
+        # The call waits this long for a silent follower too.
+        await asyncio.sleep(STATUS_TIMEOUT_S)
+        has_leader = self.is_overloaded or self.is_reachable.is_set()
+        return [SimpleNamespace(role="leader") if has_leader else None, None, None]
 
     async def submit(self, command):
         await self.is_reachable.wait()
@@ -67,7 +69,7 @@ async def test_only_an_isolated_gateway_sends_its_workers_away():
 
         ledger.is_overloaded = True
         other_ledger.is_reachable.set()
-        await wait_until(lambda: intake.ledger_calls.get_stall_s() > 4.5)
+        await wait_until(lambda: intake.ledger_calls.get_stall_s() > 7)
         assert isolated_names == []
 
         ledger.is_overloaded = False
