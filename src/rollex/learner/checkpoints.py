@@ -20,8 +20,10 @@ from rollex.protocol.errors import ConfigError, CorruptDataError
 
 # Has the digest of each other file in a directory checkpoint. Its own digest is the checkpoint's.
 MANIFEST_NAME = "rollex-manifest.json"
-# Suffixes of the empty file beside a checkpoint that is being written, or deleted after a crash.
+# Suffixes of the marker beside a checkpoint that is being written, or deleted after a crash.
 _WRITING_SUFFIX, _ABANDONED_SUFFIX = ".rollex-writing", ".rollex-abandoned"
+# A marker is a directory with a file that the writer locks, and one with that file's identity.
+_LOCK_NAME, _IDENTITY_NAME = "lock", "identity"
 _CHUNK_BYTES = 2**22
 
 
@@ -37,19 +39,22 @@ def create_checkpoint_path(parent_directory: Path | str, suffix: str = "") -> It
     _delete_abandoned_paths(parent)
     path = parent / f"{secrets.token_hex(16)}{suffix}"
     marker_path = Path(f"{path}{_WRITING_SUFFIX}")
-    # It is locked before it has its name, so that no other process takes it for abandoned.
-    with path.open("xb") as marker:
-        _try_lock(marker)
-        path.rename(marker_path)
-        try:
+    marker_path.mkdir()
+    try:
+        with (marker_path / _LOCK_NAME).open("xb") as lock:
+            _try_lock(lock)
+            (marker_path / _IDENTITY_NAME).write_bytes(_identify_file(lock))
+            _sync_path(marker_path / _IDENTITY_NAME)
             yield path
             # This fails if another process has taken the marker, and so may have deleted files.
-            marker_path.unlink()
-        except BaseException:
-            with contextlib.suppress(OSError):
-                _delete_path(path)
-                marker_path.unlink()
-            raise
+            (marker_path / _IDENTITY_NAME).unlink()
+            _sync_path(marker_path)
+    except BaseException:
+        with contextlib.suppress(OSError):
+            _delete_path(path)
+            _delete_path(marker_path)
+        raise
+    shutil.rmtree(marker_path, ignore_errors=True)
     _sync_path(parent)
 
 
@@ -83,6 +88,8 @@ def finish_checkpoint(path: Path | str) -> ExternalCheckpoint:
 def verify_checkpoint(checkpoint: ExternalCheckpoint) -> Path:
     """Return the path, or raise `CorruptDataError` with the file that is missing or changed."""
     path = Path(checkpoint.uri)
+    # A snapshot of the file system can have the original marker of a complete checkpoint.
+    _delete_marker(path)
     if not path.is_dir():
         _check_file(path, checkpoint.digest)
         return path
@@ -104,18 +111,40 @@ def delete_checkpoints(uris: Iterable[str]) -> None:
                 for member in set(path.iterdir()) - {manifest_path}:
                     _delete_path(member)
                 shutil.rmtree(path)
+        _delete_marker(path)
 
 
 def _delete_abandoned_paths(parent: Path) -> None:
-    """Delete what a dead process was writing. No ledger or backup can name it."""
+    """Delete what a dead process was writing. No ledger or backup can name it.
+
+    Only the writer's own marker proves that. A copy of it outlasts the write, so its checkpoint
+    may since have been finished, committed and copied too.
+    """
     for marker_path in parent.glob(f"*{_WRITING_SUFFIX}"):
-        with contextlib.suppress(OSError), marker_path.open("r+b") as marker:
-            if _try_lock(marker):
+        with contextlib.suppress(OSError), (marker_path / _LOCK_NAME).open("r+b") as lock:
+            is_original = (marker_path / _IDENTITY_NAME).read_bytes() == _identify_file(lock)
+            # The writer may finish at any time until the lock is taken.
+            if is_original and _try_lock(lock) and (marker_path / _IDENTITY_NAME).exists():
                 marker_path.rename(marker_path.with_suffix(_ABANDONED_SUFFIX))
     for marker_path in parent.glob(f"*{_ABANDONED_SUFFIX}"):
         with contextlib.suppress(OSError):
             _delete_path(marker_path.with_suffix(""))
-            marker_path.unlink()
+            _delete_path(marker_path)
+
+
+def _delete_marker(checkpoint_path: Path) -> None:
+    """Delete it, unless its writer is still running."""
+    marker_path = Path(f"{checkpoint_path}{_WRITING_SUFFIX}")
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        lock_path = marker_path / _LOCK_NAME
+        if not lock_path.exists() or _try_lock(stack.enter_context(lock_path.open("r+b"))):
+            _delete_path(marker_path)
+
+
+def _identify_file(file: BinaryIO) -> bytes:
+    """No copy has both values: a program cannot set `st_ctime_ns`, and a new link changes it."""
+    status = os.fstat(file.fileno())
+    return f"{status.st_ino} {status.st_ctime_ns}".encode()
 
 
 def _try_lock(file: BinaryIO) -> bool:

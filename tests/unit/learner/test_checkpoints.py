@@ -1,6 +1,7 @@
 """Checkpoints that are files or directories."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -50,6 +51,48 @@ with rollex.create_checkpoint_path(sys.argv[1]) as path:
         with create_checkpoint_path(directory.parent):
             pass
     assert set(directory.parent.iterdir()) == {directory, open_path}
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy2, shutil.copy, os.link])
+@pytest.mark.parametrize("is_copied_back", [False, True])
+def test_copied_marker_does_not_delete_a_finished_checkpoint(tmp_path, copy_file, is_copied_back):
+    original, copy = tmp_path / "original", tmp_path / "copy"
+    with create_checkpoint_path(original) as path:
+        shutil.copytree(original, copy, copy_function=copy_file)
+        path.write_bytes(b"state")
+        checkpoint = finish_checkpoint(path)
+    shutil.copytree(original, copy, copy_function=copy_file, dirs_exist_ok=True)
+    shutil.rmtree(original)
+    (shutil.copytree if is_copied_back else os.rename)(copy, original)
+    with create_checkpoint_path(original):
+        pass
+    assert path.read_bytes() == b"state"
+    delete_checkpoints([checkpoint.uri])
+    assert not list(original.iterdir())
+
+
+def test_copied_marker_of_an_earlier_release_does_not_delete_a_checkpoint(directory):
+    Path(f"{directory}.rollex-writing").touch()
+    with create_checkpoint_path(directory.parent):
+        pass
+    assert verify_checkpoint(finish_checkpoint(directory)) == directory
+    assert list(directory.parent.iterdir()) == [directory]
+
+
+def test_verified_checkpoint_is_kept_although_a_snapshot_has_its_original_marker(tmp_path):
+    program = """
+import os, sys, rollex
+with rollex.create_checkpoint_path(sys.argv[1], ".bin") as path:
+    path.write_bytes(b"state")
+    rollex.verify_checkpoint(rollex.finish_checkpoint(path))
+    os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
+    [path], [_] = tmp_path.glob("*.bin"), tmp_path.glob("*.rollex-writing")
+    verify_checkpoint(ExternalCheckpoint(str(path), compute_digest(b"state")))
+    with create_checkpoint_path(tmp_path):
+        pass
+    assert list(tmp_path.iterdir()) == [path]
 
 
 def test_writer_fails_if_a_machine_that_cannot_see_its_lock_has_deleted_its_files(
