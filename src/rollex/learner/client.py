@@ -139,7 +139,8 @@ class LearnerClient(LoopOwner):
     @property
     def is_checkpoint_pending(self) -> bool:
         """Whether a checkpoint function is running, or its result is being committed."""
-        return self._versions.deferred_checkpoint.is_pending
+        deferred = self._versions.deferred_checkpoint
+        return deferred.is_pending and not deferred.is_held
 
     @run_on_own_loop
     async def open_session(
@@ -187,6 +188,7 @@ class LearnerClient(LoopOwner):
         self._task_calls = TaskCalls(self._ledger, self.epoch, checkpoint.version)
         self._seal_counts = dict(enumerate(resumption.seal_counts, checkpoint.version))
         self._versions.resume_session(resumption)
+        self._publisher.record_open_session()
         self._supply = self._create_supply()
         self._begin_step(checkpoint.version)
         self._buffer = ClaimBuffer(self._supply, self.epoch, self._rank.index)
@@ -207,8 +209,12 @@ class LearnerClient(LoopOwner):
 
     @run_on_own_loop
     async def confirm_weights(self, weights: bytes | Path) -> None:
-        """Check restored weights against the ledger. Optional; it saves downloading them."""
-        self._versions.confirm_weights(await load_weights(self.step, weights))
+        """Refuse restored weights unless they are those of version `step`, to within rounding.
+
+        Optional. If they are equal, it saves downloading them for the first delta.
+        """
+        async with self._abort_when_fenced():
+            await self._versions.confirm_weights(await load_weights(self.step, weights))
 
     @iterate_on_own_loop
     async def stream_batches(
@@ -258,6 +264,7 @@ class LearnerClient(LoopOwner):
         for index, assignment in (await batches.list_assignments()).items():
             async with self._abort_when_fenced():
                 batch = await batches.read_batch(index, *assignment)
+            self._versions.record_training(self.step)
             yield batches.record_delivery(batch)
 
     @run_on_own_loop
@@ -296,6 +303,7 @@ class LearnerClient(LoopOwner):
         """
         self._get_buffer()
         batches = self._batches
+        self._versions.record_training(self.step)
         if claim.sealed_batch:
             return batches.deliver_claimed_batch(claim.sealed_batch)
         if await batches.must_defer_seal():
@@ -411,7 +419,8 @@ class LearnerClient(LoopOwner):
 
         Call it after `publish_version`. An earlier session may already have deleted some.
         """
-        deferred, was_pending = self._versions.deferred_checkpoint, self.is_checkpoint_pending
+        deferred = self._versions.deferred_checkpoint
+        was_pending = deferred.is_pending
         uris = set(await self._ledger.query(ListReleasedCheckpoints()))
         new_uris, self._released_uris = uris - self._released_uris, uris
         return deferred.select_deletable_uris(new_uris) if was_pending else new_uris
@@ -428,7 +437,10 @@ class LearnerClient(LoopOwner):
 
     @run_on_own_loop
     async def wait_for_checkpoint(self) -> None:
-        """Return once a checkpoint function's result is committed, or raise its exception."""
+        """Return once a checkpoint function's result is committed, or raise its exception.
+
+        If the function reads the trainer's live state, call this before that state changes.
+        """
         await self._versions.deferred_checkpoint.wait_for_commit()
 
     @run_on_own_loop

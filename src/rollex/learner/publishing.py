@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
 from functools import cached_property, partial
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -45,6 +45,14 @@ from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import store_file
 from rollex.weights.parallel import Buffer
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
+
+
+@runtime_checkable
+class SessionAwarePolicy(Protocol):
+    """For a policy with a check that may refuse a new run, but must not stop an existing one."""
+
+    def record_open_session(self) -> None:
+        """A learner calls it on every rank, before `open_session` returns."""
 
 
 class PublisherOptions(Struct, frozen=True):
@@ -191,6 +199,10 @@ class Publisher:
                 "created with, set run.policy.options.revision if the model's branch has moved, "
                 "or use `rollex run new --from-version`",
             )
+
+    def record_open_session(self) -> None:
+        if isinstance(self._policy, SessionAwarePolicy):
+            self._policy.record_open_session()
 
     async def close(self) -> None:
         await self.bases.close()

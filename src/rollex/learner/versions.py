@@ -2,18 +2,21 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
 
 from rollex.environments.references import SpooledProblems
-from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, TrainerState
 from rollex.learner.deferred_checkpoints import (
     DeferredCheckpoint,
     call_checkpoint_function,
+    refuse_reused_uri,
     release_checkpoint,
 )
+from rollex.learner.distances import MAX_EXPORT_DISTANCE, MAX_REPLAY_ERROR_SHARE, measure_distance
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
@@ -28,6 +31,7 @@ from rollex.protocol.settings import RunSettings
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_weights
+from rollex.weights.parallel import run_by_size
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +46,9 @@ class VersionChain:
         # The base of the next delta, unless a new session has gone back to another version.
         self._held_weights: Weights | None = None
         self._last_inexact_version = 0
+        # The last version that the trainer is known to have exactly, and whether a later one that
+        # differs has been measured.
+        self._last_equal_version, self._has_measured_replay = 0, False
         self.deferred_checkpoint = DeferredCheckpoint(ledger)
 
     @property
@@ -82,6 +89,7 @@ class VersionChain:
         self._last_inexact_version = resumption.last_inexact_version
         first_version = resumption.checkpoint.version
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
+        self._last_equal_version, self._has_measured_replay = first_version, False
 
     async def fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
         if isinstance(checkpoint.location, str):
@@ -98,22 +106,37 @@ class VersionChain:
             return held
         return await fetch_weights(self._source, (await fetch_run(self._ledger)).manifest, version)
 
-    def confirm_weights(self, weights: Weights) -> None:
+    async def confirm_weights(self, weights: Weights) -> None:
         if weights.weights_hash != self._weights_hashes[weights.version]:
-            raise RefusedError(Reason.CONFLICT, self._describe_mismatch(weights))
+            published = await self.fetch_base_weights(weights.version)
+            distance = await _measure_distance(published, weights)
+            if not distance <= MAX_EXPORT_DISTANCE:
+                raise RefusedError(
+                    Reason.CONFLICT,
+                    f"the restored weights differ from published version {weights.version} by "
+                    f"{distance:.3g} of its magnitude, which is more than rounding; restore the "
+                    "whole checkpoint, into the model and adapter settings that wrote it",
+                )
+            weights = published
         self._held_weights = weights
+
+    def record_training(self, step: int) -> None:
+        """Call before the trainer receives samples of `step`."""
+        if step >= self.latest_version:
+            self.deferred_checkpoint.hold_commit(step)
 
     async def is_checkpoint_due(self) -> bool:
         return await self._ledger.query(IsCheckpointDue(), wait_s=CELL_TIMEOUT_MS / 1000)
 
     async def order_checkpoint(self, state: TrainerState, needs_space: bool) -> TrainerState:
-        """Wait for the checkpoints that must be committed no later than `state`'s version."""
+        """Wait for the checkpoints that must be finished no later than `state`'s version."""
         self.deferred_checkpoint.raise_error()
         if state.checkpoint is not None:
-            await self.deferred_checkpoint.wait_for_commit()
+            await self.deferred_checkpoint.wait_until_committed_or_held()
         is_unfinished = callable(state.checkpoint) or self.deferred_checkpoint.is_pending
         if is_unfinished and needs_space and await self.is_checkpoint_due():
-            await self.deferred_checkpoint.wait_for_commit()
+            if state.checkpoint is None:
+                await self.deferred_checkpoint.wait_for_commit()
             return await _write_checkpoint(state)
         return state
 
@@ -123,13 +146,17 @@ class VersionChain:
         """A checkpoint is committed only if it has its version's published weights."""
         if weights.weights_hash == self._weights_hashes[weights.version]:
             self._held_weights = weights
+            self._last_equal_version, self._has_measured_replay = weights.version, False
             if callable(state.checkpoint):
                 self._defer_checkpoint(epoch, weights, state)
             elif state.checkpoint is not None:
-                await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
+                await self._add_checkpoint(epoch, weights, state.checkpoint)
         elif allow_inexact or weights.version <= self._last_inexact_version:
-            logger.warning("%s; the replay goes on", self._describe_mismatch(weights))
             await release_checkpoint(self._ledger, state.checkpoint)
+            # A replay of the steps before that version lacks the samples of an abandoned cell.
+            if self._last_equal_version >= self._last_inexact_version:
+                await self._check_replay_error(weights)
+            logger.warning("%s; the replay goes on", self._describe_mismatch(weights))
         else:
             raise RefusedError(
                 Reason.CONFLICT,
@@ -146,8 +173,13 @@ class VersionChain:
         weights: Weights,
         state: TrainerState,
     ) -> None:
-        await self._publisher.publish_version(epoch, seal_count, wait_ms, base, weights, state)
-        self._weights_hashes, self._held_weights = {weights.version: weights.weights_hash}, weights
+        async with refuse_reused_uri(self._ledger, state.checkpoint):
+            await self._publisher.publish_version(epoch, seal_count, wait_ms, base, weights, state)
+            self._weights_hashes = {weights.version: weights.weights_hash}
+            self._held_weights = weights
+            self.deferred_checkpoint.allow_commit()
+        if state.checkpoint is not None:
+            await self.deferred_checkpoint.wait_for_commit()
         self._defer_checkpoint(epoch, weights, state)
 
     async def close(self) -> None:
@@ -156,14 +188,55 @@ class VersionChain:
 
     def _defer_checkpoint(self, epoch: int, weights: Weights, state: TrainerState) -> None:
         if callable(state.checkpoint):
-            commit = partial(self._publisher.add_checkpoint, epoch, weights)
-            self.deferred_checkpoint.start(state.checkpoint, commit)
+            commit = partial(self._add_checkpoint, epoch, weights)
+            self.deferred_checkpoint.start(weights.version, state.checkpoint, commit)
+
+    async def _add_checkpoint(
+        self, epoch: int, weights: Weights, content: CheckpointContent
+    ) -> None:
+        async with refuse_reused_uri(self._ledger, content):
+            await self._publisher.add_checkpoint(epoch, weights, content)
+
+    async def _check_replay_error(self, weights: Weights) -> None:
+        """Refuse a recomputed version that differs by more than rounding.
+
+        Each check downloads a version, so only two are made: of the first differing version whose
+        weights the ledger still has, and of the latest.
+        """
+        is_latest = weights.version == self.latest_version
+        if self._has_measured_replay and not is_latest:
+            return
+        try:
+            published = await self.fetch_base_weights(weights.version)
+        except RefusedError as refusal:
+            if is_latest or refusal.reason is not Reason.NOT_FOUND:
+                raise
+            return
+        start = await self.fetch_base_weights(self._last_equal_version)
+        error, change = [await _measure_distance(published, each) for each in (weights, start)]
+        if not (
+            math.isfinite(error) and error <= MAX_REPLAY_ERROR_SHARE * change + MAX_EXPORT_DISTANCE
+        ):
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"the recomputed version {weights.version} differs from the published one by "
+                f"{error:.3g} of its magnitude, and training since version {start.version} changed "
+                f"it by {change:.3g}; run.allow_inexact_replay allows only rounding, so restore "
+                "the whole checkpoint, and the settings that those steps were trained with",
+            )
+        self._held_weights = published if is_latest else start
+        self._has_measured_replay = True
 
     def _describe_mismatch(self, weights: Weights) -> str:
         return (
             f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
             f"published as {self._weights_hashes[weights.version].hex()}"
         )
+
+
+async def _measure_distance(reference: Weights, other: Weights) -> float:
+    measure = partial(measure_distance, reference.buffer, other.buffer)
+    return await run_by_size(len(reference.buffer), measure)
 
 
 async def _write_checkpoint(state: TrainerState) -> TrainerState:

@@ -3,7 +3,9 @@
 import asyncio
 import threading
 
+import numpy as np
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
 from rollex import (
@@ -38,7 +40,14 @@ async def create_harness(**settings):
     return await create_learner_harness(**sizes | settings)
 
 
-async def take_step(harness, checkpoint=None, *, weights_version=None, ranks=None):
+def build_inexact_weights(version):
+    """One of the 64 elements differs from `build_trainer_state`'s, by one step."""
+    values = np.full(64, version, np.uint16)
+    values[0] += 1
+    return safetensors.numpy.save({"weights": values})
+
+
+async def take_step(harness, checkpoint=None, *, is_inexact=False, ranks=None):
     """Return the IDs of the step's samples."""
 
     async def collect_ids(rank):
@@ -48,7 +57,9 @@ async def take_step(harness, checkpoint=None, *, weights_version=None, ranks=Non
     if not first.is_replaying:
         harness.deliver_samples(harness.lease_tasks(BATCH_SIZE))
     shares = await asyncio.gather(*map(collect_ids, ranks))
-    state = TrainerState(build_trainer_state(weights_version or first.step + 1).weights, checkpoint)
+    version = first.step + 1
+    weights = build_inexact_weights(version) if is_inexact else build_trainer_state(version).weights
+    state = TrainerState(weights, checkpoint)
     await asyncio.gather(first.publish_version(state), *(r.publish_version(None) for r in others))
     return sorted(sample_id for share in shares for sample_id in share)
 
@@ -160,7 +171,7 @@ async def test_disk_limit_does_not_write_the_checkpoint_of_a_dropped_version(mon
     await take_step(harness)
     await harness.restart_learner()
     monkeypatch.setattr("rollex.exchange.disk_limit.disk_space.is_checkpoint_due", lambda *_: True)
-    await take_step(harness, lambda: calls.append(1) or b"dropped", weights_version=101)
+    await take_step(harness, lambda: calls.append(1) or b"dropped", is_inexact=True)
     assert not calls
 
 
@@ -174,24 +185,24 @@ async def test_inexact_replay_trains_on_the_same_samples_and_publishes_only_new_
     published_hashes = dict(harness.state.weights_hashes)
     with pytest.raises(RefusedError, match="allow_inexact_replay"):
         ranks = await harness.start_ranks(rank_counts[1])
-        await take_step(harness, weights_version=101, ranks=ranks)
+        await take_step(harness, is_inexact=True, ranks=ranks)
 
     harness.settings = replace(harness.settings, allow_inexact_replay=True)
     ranks = await harness.start_ranks(rank_counts[1])
     dropped = ExternalCheckpoint("dropped", bytes(32))
     assert expected_ids == [
-        await take_step(harness, dropped, weights_version=101, ranks=ranks),
-        await take_step(harness, pytest.fail, weights_version=102, ranks=ranks),
+        await take_step(harness, dropped, is_inexact=True, ranks=ranks),
+        await take_step(harness, pytest.fail, is_inexact=True, ranks=ranks),
     ]
     assert await get_versions(harness) == (0, 2)
     assert harness.state.weights_hashes == published_hashes
     assert await ranks[0].list_released_checkpoints() == {"dropped"}
 
-    new_ids = await take_step(harness, b"third", weights_version=103, ranks=ranks)
+    new_ids = await take_step(harness, b"third", is_inexact=True, ranks=ranks)
     assert min(new_ids) > max(expected_ids[1]) and await get_versions(harness) == (3, 3)
     manifest = (await harness.ledger.query(GetRun())).manifest
     weights = await fetch_weights(ranks[0]._source, manifest, 3)
-    assert bytes(weights.buffer) == build_trainer_state(103).weights
+    assert bytes(weights.buffer) == build_inexact_weights(3)
 
 
 async def test_status_keeps_the_first_error_of_the_current_learner():

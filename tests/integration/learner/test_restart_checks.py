@@ -1,0 +1,159 @@
+"""The client ties each checkpoint to its version, whatever mistake a trainer makes."""
+
+import contextlib
+import math
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from rollex import ConfigError, ExternalCheckpoint, RefusedError, TrainerState
+from rollex.learner.distances import measure_distance
+from rollex.protocol.queries import GetRun
+from rollex.protocol.settings import RetentionSettings
+from rollex.weights.files import fetch_weights
+from tests.integration.learner.test_deferred_checkpoints import (
+    BATCH_SIZE,
+    BlockedCheckpoint,
+    create_harness,
+    get_versions,
+    take_step,
+)
+from tests.support.cluster import build_trainer_state
+from tests.support.waiting import wait_until
+
+
+def build_weights(value):
+    return safetensors.numpy.save({"weights": np.full(64, value, np.float32)})
+
+
+async def publish_values(harness, values, checkpoint=None):
+    for value in values:
+        await harness.learner.publish_version(TrainerState(build_weights(value), checkpoint))
+
+
+async def finish_write_after_samples(harness, content, uses_own_batching=False):
+    """Publish version 1, and let its checkpoint function return once step 1 has its samples."""
+    await take_step(harness, checkpoint := BlockedCheckpoint(content))
+    harness.deliver_samples(harness.lease_tasks(BATCH_SIZE))
+    if uses_own_batching:
+        claim = await harness.learner.claim_samples(BATCH_SIZE, min_count=BATCH_SIZE, wait_s=60)
+        await harness.learner.seal_batch(claim)
+    else:
+        await harness.collect_samples()
+    checkpoint.may_finish.set()
+    await wait_until(lambda: not harness.learner.is_checkpoint_pending)
+
+
+@pytest.mark.parametrize("uses_own_batching", [False, True])
+async def test_checkpoint_that_may_have_the_next_update_is_not_resumed_unchecked(uses_own_batching):
+    harness, content = await create_harness(), ExternalCheckpoint("late", bytes(32))
+    await finish_write_after_samples(harness, content, uses_own_batching)
+    await harness.learner.close()
+    assert (await harness.restart_learner()).version == 0
+    assert await harness.learner.list_released_checkpoints() == {"late"}
+
+
+@pytest.mark.parametrize("next_checkpoint", [None, BlockedCheckpoint(b"second")])
+async def test_held_checkpoint_commits_after_the_next_version(next_checkpoint):
+    harness = await create_harness()
+    await finish_write_after_samples(harness, b"first")
+    learner = harness.learner
+    await learner.publish_version(TrainerState(build_trainer_state(2).weights, next_checkpoint))
+    if next_checkpoint is None:
+        await wait_until(lambda: not learner.is_checkpoint_pending)
+    assert await get_versions(harness) == (1, 2)
+    await harness.restart_learner()
+    with pytest.raises(RefusedError, match="version 2 was recomputed"):
+        await take_step(harness, is_inexact=True)
+    if next_checkpoint:
+        next_checkpoint.may_finish.set()
+    await learner.close()
+
+
+async def test_held_checkpoint_commits_when_the_trainer_waits_for_it():
+    harness = await create_harness()
+    await finish_write_after_samples(harness, b"first")
+    await harness.learner.wait_for_checkpoint()
+    assert await get_versions(harness) == (1, 1)
+
+
+@pytest.mark.parametrize("is_due", [False, True])
+async def test_held_checkpoint_is_released_if_the_next_version_has_its_own(is_due, monkeypatch):
+    harness = await create_harness(retention=RetentionSettings(disk_limit_mb=1000))
+    first, second = (ExternalCheckpoint(uri, bytes(32)) for uri in ("first", "second"))
+    await finish_write_after_samples(harness, first)
+    path = "rollex.exchange.disk_limit.disk_space.is_checkpoint_due"
+    monkeypatch.setattr(path, lambda *_: is_due)
+    await publish_values(harness, [2], (lambda: second) if is_due else second)
+    assert await get_versions(harness) == (2, 2)
+    assert await harness.learner.list_released_checkpoints() == {"first"}
+
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+async def test_reused_uri_stops_the_trainer_at_a_checkpoint_that_it_can_resume(is_deferred):
+    harness = await create_harness()
+    first, second = (ExternalCheckpoint("latest", bytes([value]) * 32) for value in (1, 2))
+    await publish_values(harness, [1, 1], first)
+    with pytest.raises(ConfigError, match="overwritten the checkpoint of version 2"):
+        await publish_values(harness, [2], (lambda: second) if is_deferred else second)
+        await harness.learner.wait_for_checkpoint()
+    assert (await harness.restart_learner()).checkpoint == second
+
+
+@pytest.mark.parametrize("last_version", [11, 12, 90])
+@pytest.mark.parametrize(
+    ("offset", "is_accepted"),
+    [(1e-3, True), (0.2, True), (-1, False), (1, False), (-10, False)],
+    ids=["rounding", "noise", "skipped_step", "repeated_step", "initial_model"],
+)
+async def test_inexact_replay_allows_only_rounding(last_version, offset, is_accepted):
+    harness = await create_harness(allow_inexact_replay=True)
+    await publish_values(harness, [10], b"checkpoint")
+    for value in range(11, last_version + 1):
+        await publish_values(harness, [value])
+        await harness.learner.wait_for_uploads()
+    await harness.restart_learner()
+    # The ledger deletes most versions of the longest replay, so there the error grows with it.
+    scale = 1 if last_version < 90 else None
+    values = [v + offset * (scale or v - 10) for v in range(11, last_version + 2)]
+    with (
+        contextlib.nullcontext()
+        if is_accepted
+        else pytest.raises(RefusedError, match="only rounding")
+    ):
+        await publish_values(harness, values)
+    assert await get_versions(harness) == (1, last_version - 9 + is_accepted)
+
+
+async def test_inexact_replay_that_diverges_after_its_first_step_is_refused():
+    harness = await create_harness(allow_inexact_replay=True)
+    await publish_values(harness, [10], b"checkpoint")
+    await publish_values(harness, [11, 12, 13])
+    await harness.restart_learner()
+    with pytest.raises(RefusedError, match="version 4 differs"):
+        await publish_values(harness, [11.001, 11, 11])
+
+
+async def test_confirmed_weights_may_differ_only_by_the_rounding_of_an_export():
+    harness = await create_harness()
+    await publish_values(harness, [1], b"checkpoint")
+    await harness.restart_learner()
+    with pytest.raises(RefusedError, match="more than rounding"):
+        await harness.learner.confirm_weights(build_weights(1 + 1e-5))
+    await harness.learner.confirm_weights(build_weights(1 + 2**-23))
+    await publish_values(harness, [2])
+    manifest = (await harness.ledger.query(GetRun())).manifest
+    weights = await fetch_weights(harness.learner._source, manifest, 2)
+    assert bytes(weights.buffer) == build_weights(2)
+
+
+@pytest.mark.parametrize("dtype", ["bfloat16", "float16", "float32", "float64", "int8", "int64"])
+def test_distance_is_relative_in_each_type(dtype):
+    torch, save = pytest.importorskip("torch"), pytest.importorskip("safetensors.torch").save
+    first, second, other_shape = (
+        save({"weights": torch.tensor(values, dtype=getattr(torch, dtype))})
+        for values in ([-4, 4], [-3, 4], [[-4, 4]])
+    )
+    assert measure_distance(first, second) == 1 / 8
+    assert measure_distance(first, other_shape) == math.inf
