@@ -16,6 +16,7 @@ import transformers
 from blake3 import blake3
 
 from rollex.policies.huggingface.network import list_state
+from rollex.protocol.errors import ConfigError
 
 # A prime, so that no row length makes two rows of a matrix share their thresholds.
 _DITHER_LENGTH = 262_139
@@ -52,10 +53,9 @@ def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool 
 
 def collect_state(model: Any, *, warns_of_rounding: bool = True) -> dict[str, Any]:
     """Return the tensors of the `PreTrainedModel` in `model`, with its adapters merged."""
-    # Skip wrappers such as DistributedDataParallel and `torch.compile`, which prefix every name.
-    if tuner := _find_module(model, lambda module: hasattr(type(module), "merge_and_unload")):
-        model = _merge_adapters(tuner)
-    model = _find_module(model, lambda m: isinstance(m, transformers.PreTrainedModel)) or model
+    tuner = _find_module(model, lambda module: hasattr(type(module), "merge_and_unload"))
+    _check_training_is_exported(model, tuner)
+    model = find_pretrained_model(_merge_adapters(tuner) if tuner else model)
     state = list_state(model)
     if adapted_name := next((name for name in state if _ADAPTED_NAME_PART in name), None):
         raise ValueError(
@@ -65,6 +65,11 @@ def collect_state(model: Any, *, warns_of_rounding: bool = True) -> dict[str, An
     if warns_of_rounding and all(each.element_size() < 4 for each in model.parameters()):
         _warn_of_rounded_parameters()
     return state
+
+
+def find_pretrained_model(model: Any) -> Any:
+    """Skip wrappers such as DistributedDataParallel and `torch.compile`, which prefix each name."""
+    return _find_module(model, lambda m: isinstance(m, transformers.PreTrainedModel)) or model
 
 
 def gather_tensor(source: Any) -> Any:
@@ -92,6 +97,23 @@ def correct_config_dtype(config_path: Path, weights_path: Path) -> None:
 
 def _find_module(model: Any, condition: Callable[[Any], bool]) -> Any:
     return next(filter(condition, model.modules()), None)
+
+
+def _check_training_is_exported(model: Any, tuner: Any) -> None:
+    """Other trained parameters may exist beside the exported ones, as those of a value head do."""
+    adapted = _find_module(model, lambda module: hasattr(type(module), "active_peft_config"))
+    if adapted is not None and tuner is None:
+        raise ConfigError(
+            f"the adapter of {type(adapted.active_peft_config).__name__} cannot be merged into the "
+            "model's weights, so workers would get only the base model; use one such as LoRA"
+        )
+    exported_ids = set(map(id, (tuner or find_pretrained_model(model)).parameters()))
+    trained = {id(each): name for name, each in model.named_parameters() if each.requires_grad}
+    if trained and exported_ids.isdisjoint(trained):
+        raise ConfigError(
+            f"the trainable parameters, such as {next(iter(trained.values()))!r}, are all outside "
+            "the model that workers load, so every version would be the same"
+        )
 
 
 def _merge_adapters(tuner: Any) -> Any:

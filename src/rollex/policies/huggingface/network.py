@@ -32,7 +32,8 @@ class Network:
 
     def __init__(self, files: ModelFiles) -> None:
         # Memory that is never initialized is never committed.
-        with no_init_weights():
+        # Some layers draw random values regardless, which must not change a trainer's generator.
+        with no_init_weights(), torch.random.fork_rng([]):
             self.model = files.create_model().requires_grad_(False)
         self.model.tie_weights()
         self.can_pad = files.text_config.model_type in PADDED_MODEL_TYPES

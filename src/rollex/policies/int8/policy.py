@@ -1,9 +1,10 @@
 """The `int8` policy. Only a process that generates or audits starts an engine."""
 
 import json
+import logging
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 import safetensors.numpy
@@ -30,6 +31,7 @@ from rollex.policies.interface import Comparison, EngineOptions, GenerationReque
 from rollex.policies.stepwise import decode_requests
 from rollex.policies.text import write_files
 from rollex.protocol.devices import DeviceKind
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
 from rollex.protocol.run import SamplingParameters
@@ -37,6 +39,8 @@ from rollex.subprocesses import count_usable_cores
 
 _DECODED_PROBE_TOKEN_COUNT = 512
 _STEPS_PER_AUDIT_CALL = 4
+
+_logger = logging.getLogger(__name__)
 
 
 class Int8Policy(EpisodeTextPolicy):
@@ -48,6 +52,8 @@ class Int8Policy(EpisodeTextPolicy):
     rounding_gap = 0.12
     draw_token_noise = staticmethod(draw_token_noise)
     create_sample_file = staticmethod(create_sample_file)
+    # `model` of each run that this process has opened. A trainer and its client have two instances.
+    _opened_models: ClassVar[set[str]] = set()
 
     def __init__(
         self,
@@ -65,7 +71,7 @@ class Int8Policy(EpisodeTextPolicy):
         self.architecture = architecture = file.architecture
         sizes = architecture.vocabulary_size, architecture.context_length
         super().__init__(StoredTokenizer(file.tokenizer), *sizes, use_chat_template)
-        self._has_checked_fidelity = False
+        self._model, self._has_checked_fidelity = model, False
         self._engine: Int8Engine | None = None
         self._engine_settings = EngineOptions(thread_count=count_usable_cores()), 1
 
@@ -120,11 +126,15 @@ class Int8Policy(EpisodeTextPolicy):
     def check_weights(self, weights: Weights) -> None:
         check_tensors(self.architecture, weights.buffer)
 
+    def record_open_session(self) -> None:
+        self._opened_models.add(self._model)
+
     def export_weights(self, model: Any, max_divergence: float | None = None) -> bytes:
         """Return the version for a trainer's `transformers` model, which should be in float32.
 
-        The first call raises `ConfigError` if int8 loses more than `max_divergence`. The adapters
-        of a `PeftModel` are merged. If FSDP2 has sharded the model, every rank must make this call.
+        The first call raises `ConfigError` if int8 loses more than `max_divergence`. Once a session
+        is open it only warns, since the run exists. The adapters of a `PeftModel` are merged. If
+        FSDP2 has sharded the model, every rank must make this call.
         """
         from rollex.policies.int8 import fidelity
 
@@ -138,7 +148,19 @@ class Int8Policy(EpisodeTextPolicy):
             backend = device.create_backend(self.architecture, page_count)
             backend.load_weights(Weights(0, blake3(data).digest(), data))
             limit = fidelity.MAX_DIVERGENCE if max_divergence is None else max_divergence
-            fidelity.check_fidelity(backend, model, self.encode_prompt, limit, self._context_length)
+            try:
+                fidelity.check_fidelity(
+                    self.architecture,
+                    backend,
+                    model,
+                    self.encode_prompt,
+                    limit,
+                    self._context_length,
+                )
+            except ConfigError as error:
+                if self._model not in self._opened_models:
+                    raise
+                _logger.warning("the run goes on, but %s", error)
             self._has_checked_fidelity = True
         return data
 
