@@ -28,6 +28,7 @@ from rollex import (
 from rollex.environments import load_environment
 from rollex.execution.episodes import build_request, generate_episodes
 from rollex.policies import load_policy
+from rollex.policies.huggingface import export_weights
 
 EVALUATION_INTERVAL = 10
 CHECKPOINT_FILE_NAME = "state.safetensors"
@@ -174,6 +175,14 @@ class Trainer(Evaluator):
             else:
                 self.optimizer.state[parameter][key] = tensor.clone()
 
+    def restore_weights(self, checkpoint):
+        """Load `checkpoint`, and return the weights that the run must have published with it."""
+        self.load_checkpoint(checkpoint)
+        if Path(checkpoint.uri).is_file():
+            # Release 0.6.0 rounded to nearest.
+            return export_weights(self.model, use_dither=False)
+        return self.policy.export_weights(self.model)
+
 
 def count_trained_tokens(samples):
     return sum(s.record.token_count - s.record.context_token_count for s in samples)
@@ -185,7 +194,10 @@ async def train_model(arguments):
         resume = await client.open_session(
             lambda: trainer.add_accuracy(trainer.export_state({}), 0, arguments)
         )
-        await asyncio.to_thread(trainer.load_checkpoint, resume.checkpoint)
+        await client.confirm_weights(
+            await asyncio.to_thread(trainer.restore_weights, resume.checkpoint)
+        )
+        await delete_released_checkpoints(client)
         screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
             samples, loss = [], 0.0

@@ -12,7 +12,7 @@ import secrets
 import torch
 import torch.distributed as distributed
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import FSDPModule, fully_shard
+from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, distribute_tensor
 from train_huggingface import (
     Trainer,
@@ -42,13 +42,6 @@ class ShardedTrainer(Trainer):
     def gather_parameters(self):
         """Ranks screen different numbers of samples, so those passes must not communicate."""
         self.model(torch.zeros(1, 1, dtype=torch.long))
-
-    def load_checkpoint(self, checkpoint):
-        # The first export of `int8` makes a forward pass, which leaves the parameters gathered.
-        for module in self.model.modules():
-            if isinstance(module, FSDPModule):
-                module.reshard()
-        super().load_checkpoint(checkpoint)
 
     @torch.no_grad()
     def compute_screen_logits(self, samples):
@@ -100,8 +93,12 @@ async def train_model(arguments):
         resume = await client.open_session(
             lambda: trainer.add_accuracy(initial_state, 0, arguments), rank
         )
+        weights = initial_state.weights
         if resume.checkpoint != PRETRAINED:
-            trainer.load_checkpoint(resume.checkpoint)
+            weights = trainer.restore_weights(resume.checkpoint)
+        if rank.index == 0:
+            await client.confirm_weights(weights)
+            await delete_released_checkpoints(client)
         screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
             await asyncio.to_thread(trainer.gather_parameters)

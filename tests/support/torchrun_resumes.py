@@ -34,12 +34,19 @@ class FixedBatchClient:
         self.settings = RunSettings(policy=PluginSpec(policy_name, {"model": model_directory}))
         self.step, self._checkpoint = 0, None
         self._released_uris, self._pending_function = set(), None
+        self._weights, self.confirmed_steps = None, []
 
     async def open_session(self, create_initial_state, _rank=None):
-        checkpoint = self._checkpoint or create_initial_state().checkpoint
+        if not (checkpoint := self._checkpoint):
+            state = create_initial_state()
+            checkpoint, self._weights = state.checkpoint, state.weights
         if callable(checkpoint):
             self._checkpoint = checkpoint = checkpoint()
         return SimpleNamespace(checkpoint=checkpoint)
+
+    async def confirm_weights(self, weights):
+        assert weights == self._weights
+        self.confirmed_steps.append(self.step)
 
     async def list_released_checkpoints(self):
         return self._released_uris
@@ -63,7 +70,7 @@ class FixedBatchClient:
             self._pending_function, checkpoints = state.checkpoint, [state.checkpoint()]
         distributed.broadcast_object_list(checkpoints)
         self._released_uris = {self._checkpoint.uri} if self._checkpoint else set()
-        self.step, self._checkpoint = self.step + 1, checkpoints[0]
+        self.step, self._checkpoint, self._weights = self.step + 1, checkpoints[0], state.weights
         return self.step
 
 
@@ -82,7 +89,8 @@ def main(example_name, policy_name, model_directory, output_directory):
     load, is_reversed = safetensors.torch.load, distributed.get_rank() == 1
     safetensors.torch.load = lambda data: dict(sorted(load(data).items(), reverse=is_reversed))
     for name, first_stop in (("uninterrupted", LAST_VERSION), ("resumed", 1)):
-        connection = contextlib.nullcontext(FixedBatchClient(policy_name, model_directory))
+        client = FixedBatchClient(policy_name, model_directory)
+        connection = contextlib.nullcontext(client)
         example.connect_learner = lambda _, connection=connection: connection
         for version in range(first_stop, LAST_VERSION + 1):
             arguments = SimpleNamespace(
@@ -93,6 +101,8 @@ def main(example_name, policy_name, model_directory, output_directory):
                 until_version=version,
             )
             asyncio.run(example.train_model(arguments))
+        if distributed.get_rank() == 0:
+            assert client.confirmed_steps == [0, *range(first_stop, LAST_VERSION)]
     distributed.destroy_process_group()
 
 
