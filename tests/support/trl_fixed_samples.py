@@ -15,6 +15,8 @@ from rollex import (
     Generation,
     PluginSpec,
     Problem,
+    Reason,
+    RefusedError,
     RunSettings,
     SampleRecord,
     SamplingParameters,
@@ -39,6 +41,9 @@ class FixedSampleClient:
         self.states = self.states or [create_initial_state()]
         return SimpleNamespace(checkpoint=self.states[-1].checkpoint)
 
+    def confirm_weights(self, weights):
+        assert weights == self.states[-1].weights
+
     def stream_batches(self, _screen):
         yield SimpleNamespace(samples=self.samples)
 
@@ -48,6 +53,29 @@ class FixedSampleClient:
 
     def list_released_checkpoints(self):
         return set()
+
+
+class ReplayingClient(FixedSampleClient):
+    """Resumes from the last checkpoint, and requires each replayed version to be the same."""
+
+    def open_session(self, create_initial_state, _rank):
+        self.states = self.states or [create_initial_state()]
+        self.step = max(index for index, state in enumerate(self.states) if state.checkpoint)
+        return SimpleNamespace(checkpoint=self.states[self.step].checkpoint)
+
+    def confirm_weights(self, weights):
+        if weights != self.states[self.step].weights:
+            raise RefusedError(Reason.CONFLICT, f"these are not the weights of {self.step}")
+
+    def publish_version(self, state):
+        self.step += 1
+        if self.step < len(self.states):
+            self.confirm_weights(state.weights)
+        else:
+            self.states.append(state)
+
+    def is_checkpoint_due(self):
+        return False
 
 
 def create_samples(log_probability_offset=0.0):

@@ -31,12 +31,14 @@ def create_trainer(
         "bf16": False,
     }
     model_directory = client.settings.policy.options["model"]
+    adapters = LoraConfig(r=lora_rank, target_modules="all-linear") if lora_rank else None
     return trainer_class(
         client,
         create_grpo_config(client.settings, **defaults | options),
-        processing_class=AutoTokenizer.from_pretrained(model_directory, eos_token="end"),
-        peft_config=LoraConfig(r=lora_rank, target_modules="all-linear") if lora_rank else None,
-        **dict(extras),
+        processing_class=AutoTokenizer.from_pretrained(
+            model_directory, eos_token="end", pad_token="end"
+        ),
+        **{"peft_config": adapters} | dict(extras),
     )
 
 

@@ -45,7 +45,8 @@ def compute_expected_gradients(client, loss_type, skipped_index=None):
         sequence = sample.build_sequence(prompt_ids, applies_loss_mask=True)
         targets = torch.tensor(sequence.target_ids)
         logits = model(torch.tensor(sequence.input_ids)[None]).logits[0, -len(targets) :]
-        current = (logits / SAMPLING.temperature).log_softmax(-1)[range(len(targets)), targets]
+        current = (logits / sample.record.sampling.temperature).log_softmax(-1)
+        current = current[range(len(targets)), targets]
         ratios = (current.detach() - torch.tensor(sequence.log_probabilities)).exp()
         if index != skipped_index:
             losses.append(-(ratios.clamp(max=2) * current * sample.advantage)[sequence.loss_mask])
@@ -136,11 +137,66 @@ def test_new_run_continues_from_the_checkpoint_of_another(client, tmp_path):
     assert len({state.weights for state in client.states}) == 4
 
 
-def test_change_of_temperature_during_a_run_is_logged_once(client, tmp_path, caplog):
-    sample = client.samples[0]
-    sample.record = replace(sample.record, sampling=replace(SAMPLING, temperature=1.2))
-    create_trainer(client, tmp_path, max_steps=2).train()
-    assert (client.step, caplog.text.count("samples at temperature 1.2")) == (2, 1)
+@pytest.mark.parametrize("pass_count", [1, 4])
+def test_loss_uses_each_samples_temperature(client, tmp_path, pass_count):
+    for sample, temperature in zip(client.samples, (1.2, 0.3, 1.2), strict=False):
+        sample.record = replace(sample.record, sampling=replace(SAMPLING, temperature=temperature))
+    gradients, trainer = train_step(
+        client, tmp_path, gradient_accumulation_steps=pass_count, beta=1
+    )
+    assert_equal_gradients(gradients, compute_expected_gradients(client, "dapo"))
+    assert trainer.state.log_history[0]["kl"] == pytest.approx(0, abs=1e-6)
+
+
+LONG_ROPE = {"rope_type": "longrope", "short_factor": [1.0] * 32, "long_factor": [8.0] * 32}
+
+
+# The longest sample has 14 tokens. The longest prompt and the longest completion have 15.
+@pytest.mark.parametrize(
+    "config",
+    [
+        {"model_type": "gpt2", "max_position_embeddings": 14, "tie_word_embeddings": True}
+        | dict.fromkeys(("attn_pdrop", "embd_pdrop", "resid_pdrop"), 0),
+        {"model_type": "phi3", "original_max_position_embeddings": 14, "rope_scaling": LONG_ROPE},
+    ],
+    ids=lambda config: config["model_type"],
+)
+def test_padding_changes_no_position(tmp_path, config):
+    directory = write_seeded_model(tmp_path / "model", pad_token_id=0, **config)
+    client = FixedSampleClient(directory, create_samples(), "huggingface")
+    gradients, _ = train_step(client, tmp_path, gradient_accumulation_steps=1)
+    assert_equal_gradients(gradients, compute_expected_gradients(client, "dapo"))
+
+
+@pytest.mark.parametrize("loss_type", ["dapo", "bnpo", "grpo"])
+def test_padding_rows_scale_no_term_of_the_loss(tmp_path, loss_type):
+    experts = {"model_type": "mixtral", "num_local_experts": 4, "num_key_value_heads": 1}
+    directory = write_seeded_model(tmp_path / "model", initializer_range=0.1, **experts)
+    options = {"loss_type": loss_type, "entropy_coef": 1.0, "router_aux_loss_coef": 1.0}
+
+    def compute_gradients(sample_count, pass_count):
+        client = FixedSampleClient(directory, create_samples()[:sample_count], "huggingface")
+        return train_step(client, tmp_path, gradient_accumulation_steps=pass_count, **options)[0]
+
+    torch.testing.assert_close(compute_gradients(7, 16), compute_gradients(7, 7))
+
+
+@pytest.mark.parametrize("dropout_key", ["resid_pdrop", "attention_dropout"])
+def test_importance_weights_are_computed_without_dropout(tmp_path, dropout_key):
+    def measure_mean_weight(probability):
+        config = {"model_type": "phi", "initializer_range": 0.15, dropout_key: probability}
+        directory = write_seeded_model(tmp_path / "model", **config)
+        client = FixedSampleClient(directory, create_samples(), "huggingface")
+        trainer = train_step(client, tmp_path, gradient_accumulation_steps=1)[1]
+        return trainer.state.log_history[0]["importance_weight/mean"]
+
+    assert measure_mean_weight(0.3) == pytest.approx(measure_mean_weight(0.0))
+
+
+def test_ranks_sum_their_gradients_in_the_same_order_in_every_step(client, tmp_path):
+    trainer = create_trainer(client, tmp_path, activation_checkpointing=True)
+    [handler] = trainer._build_accelerator_args()["kwargs_handlers"]
+    assert handler.find_unused_parameters
 
 
 @pytest.mark.parametrize(

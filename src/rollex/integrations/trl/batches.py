@@ -1,14 +1,25 @@
 """`GRPOTrainer` on samples that it has not generated. This module does not use the ledger."""
 
 import math
+from functools import partial
 from typing import Any, NamedTuple
+from unittest import mock
 
 import numpy as np
 import torch
 from accelerate.utils import gather_object
 from datasets import Dataset
+from transformers import AutoModelForCausalLM
 from trl import GRPOTrainer
+from trl.trainer import grpo_trainer
 
+from rollex.integrations.trl.passes import (
+    get_random_state,
+    scale_gradient,
+    score_without_left_padding,
+    use_evaluation_mode,
+    use_temperature,
+)
 from rollex.learner.batches import TrainingSample, TrainingSequence
 from rollex.learner.importance import compute_importance_weights
 from rollex.protocol.payloads import FinishReason
@@ -26,13 +37,14 @@ class Row(NamedTuple):
     reward: float
     is_truncated: bool
     has_zero_signal: bool
+    temperature: float
 
 
 # TRL needs a row even in a replayed step whose samples were all in an abandoned cell. It is masked.
 _EMPTY_SEQUENCE = TrainingSequence(
     np.zeros(2, np.int64), np.zeros(1, np.float32), np.zeros(1, bool)
 )
-_EMPTY_ROW = Row("", _EMPTY_SEQUENCE, 0.0, 0.0, False, True)
+_EMPTY_ROW = Row("", _EMPTY_SEQUENCE, 0.0, 0.0, False, True, 1.0)
 
 
 def create_row(sample: TrainingSample, prompt_ids: list[int]) -> Row:
@@ -43,6 +55,7 @@ def create_row(sample: TrainingSample, prompt_ids: list[int]) -> Row:
         sample.record.reward,
         sample._generation.finish_reason is not FinishReason.STOP,
         sample.baseline is not None and sample.baseline.squared_deviation_sum == 0,
+        sample.record.sampling.temperature,
     )
 
 
@@ -59,7 +72,16 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
         # It only drives TRL's loop, with one optimizer step per epoch.
         prompts = [""] * (args.generation_batch_size // args.num_generations)
         dataset = Dataset.from_dict({"prompt": prompts})
-        super().__init__(model, get_verified_reward, args, dataset, **options)
+        # Otherwise DistributedDataParallel regroups the gradients after a launch's first step, so
+        # a replay sums the ranks in another order. Reentrant checkpointing forbids the option.
+        is_reentrant = (args.activation_checkpointing_kwargs or {}).get("use_reentrant")
+        if args.ddp_find_unused_parameters is None and not is_reentrant:
+            args.ddp_find_unused_parameters = True
+        # TRL loads a named model, and the KL reference, with the class in `config.json`. That may
+        # have a vision encoder, which the workers' class lacks.
+        load_model = partial(grpo_trainer.create_model_from_path, architecture=AutoModelForCausalLM)
+        with mock.patch.object(grpo_trainer, "create_model_from_path", load_model):
+            super().__init__(model, get_verified_reward, args, dataset, **options)
         self.rollout_func = lambda *_: self._build_rollouts()
         # TRL takes every completion without a final EOS token for truncated, also at a stop string.
         self.mask_truncated_completions = False
@@ -67,7 +89,7 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
         self.step_metrics: dict[str, float] = {}
         self._local_rows: list[Row] = []
         self._loss_inputs: dict[str, Any] | None = None
-        self._loss_scale = 1.0
+        self._row_count = 1
 
     def read_rows(self) -> list[Row]:
         """Return this rank's part of the next step."""
@@ -79,29 +101,90 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
             loss = super().compute_loss(model, self._loss_inputs, *args, **kwargs)
         finally:
             self._loss_inputs = None
-        return loss * self._loss_scale
+        return loss * self._compute_loss_scales(inputs)[0]
 
-    def _get_per_token_logps_and_entropies(self, *args: Any, **kwargs: Any) -> Any:
+    def _compute_loss_scales(self, inputs: dict[str, Any]) -> tuple[float, float]:
+        """Return the factors that cancel padding rows: of the policy's loss, and of a pass's mean.
+
+        TRL gives each pass the same weight, whatever number of samples it has.
+        """
+        pass_count = self.args.steps_per_generation * self.accelerator.num_processes
+        row_weight = pass_count / self._row_count
+        mean_scale = row_weight * int(inputs["is_sample"].sum())
+        if self.loss_type in _ROW_MEAN_LOSS_TYPES:
+            return row_weight * len(inputs["is_sample"]), mean_scale
+        return mean_scale if self.loss_type == "bnpo" else 1.0, mean_scale
+
+    def _get_per_token_logps_and_entropies(self, model: Any, *tokens: Any, **options: Any) -> Any:
         """Inside the loss, also multiply the advantages by the importance weights.
 
         TRL uses the sampled log-probabilities only with vLLM. Its loss reads the advantages after
-        this call, and is proportional to them, so the weights need no forward pass of their own.
+        this call, and is proportional to them, so the weights need no forward pass of their own,
+        unless the loss's pass is random, as with dropout.
         """
-        result = super()._get_per_token_logps_and_entropies(*args, **kwargs)
-        if (inputs := self._loss_inputs) is not None:
-            weights = compute_importance_weights(
-                result[0], inputs["sampling_per_token_logps"], self.max_importance_weight
-            )
-            mask = (inputs["completion_mask"] * inputs["tool_mask"]).bool()
-            inputs["advantages"] = inputs["advantages"][:, None] * weights.where(mask, 1.0)
-            is_truncated = weights[mask] >= self.max_importance_weight * (1 - 1e-6)
-            sums = torch.stack([weights[mask].sum(), is_truncated.sum(), mask.sum()])
-            weight_sum, truncated_count, token_count = self.accelerator.reduce(sums, "sum").tolist()
-            if token_count:
-                metrics = self._metrics["train"]
-                metrics["importance_weight/mean"].append(weight_sum / token_count)
-                metrics["importance_weight/truncated_ratio"].append(truncated_count / token_count)
-        return result
+        if (inputs := self._loss_inputs) is None:
+            rows = self._local_rows
+            temperatures = {index: row.temperature for index, row in enumerate(rows)}
+            return self._score_rows(model, temperatures, *tokens, **options)
+        # A pass without a sample still needs a row, since every rank takes part in its backward.
+        indexes = inputs["is_sample"].nonzero()[:, 0].tolist() or [0]
+        temperatures = {i: self._local_rows[inputs["row_indexes"][i]].temperature for i in indexes}
+        device = self.accelerator.device
+        random_state = get_random_state(device)
+        trained, *pass_terms = self._score_rows(model, temperatures, *tokens, **options)
+        exact = trained
+        if not torch.equal(get_random_state(device), random_state):
+            with torch.no_grad(), use_evaluation_mode(self.model):
+                exact = self._score_rows(self.model, temperatures, *tokens)[0]
+        self._apply_importance_weights(inputs, exact)
+        # TRL adds the entropy bonus and the router's loss to the loss, as means over the pass.
+        loss_scale, mean_scale = self._compute_loss_scales(inputs)
+        return trained, *(scale_gradient(x, mean_scale / (loss_scale or 1)) for x in pass_terms)
+
+    def _score_rows(
+        self,
+        model: Any,
+        temperatures: dict[int, float],
+        input_ids: Any,
+        attention_mask: Any,
+        completion_width: int,
+        **options: Any,
+    ) -> tuple[Any, Any, Any]:
+        """Score the rows whose indexes are the keys of `temperatures`. The others get 0."""
+        unwrapped = self.accelerator.unwrap_model(model, keep_torch_compile=False)
+        totals: list[Any] = [None, None, None]
+        for temperature in sorted(set(temperatures.values())):
+            rows = [index for index, value in temperatures.items() if value == temperature]
+            score_tokens = partial(super()._get_per_token_logps_and_entropies, model, **options)
+            with use_temperature(unwrapped, temperature, self.args):
+                results = score_without_left_padding(
+                    score_tokens, input_ids[rows], attention_mask[rows], completion_width
+                )
+            for index, values in enumerate(results):
+                if values is not None:
+                    share = (
+                        _expand_rows(values, rows, len(input_ids))
+                        if values.ndim
+                        else values * len(rows) / len(temperatures)
+                    )
+                    totals[index] = share if totals[index] is None else totals[index] + share
+            # A pass of DistributedDataParallel communicates, so every rank makes only one.
+            model = unwrapped
+        return totals[0], totals[1], totals[2]
+
+    def _apply_importance_weights(self, inputs: dict[str, Any], log_probabilities: Any) -> None:
+        weights = compute_importance_weights(
+            log_probabilities, inputs["sampling_per_token_logps"], self.max_importance_weight
+        )
+        mask = (inputs["completion_mask"] * inputs["tool_mask"]).bool()
+        inputs["advantages"] = inputs["advantages"][:, None] * weights.where(mask, 1.0)
+        is_truncated = weights[mask] >= self.max_importance_weight * (1 - 1e-6)
+        sums = torch.stack([weights[mask].sum(), is_truncated.sum(), mask.sum()])
+        weight_sum, truncated_count, token_count = self.accelerator.reduce(sums, "sum").tolist()
+        if token_count:
+            metrics = self._metrics["train"]
+            metrics["importance_weight/mean"].append(weight_sum / token_count)
+            metrics["importance_weight/truncated_ratio"].append(truncated_count / token_count)
 
     def _generate_and_score_completions(self, _: Any) -> dict[str, Any]:
         rows: list[Row] = gather_object(self.read_rows()) or [_EMPTY_ROW]
@@ -127,8 +210,9 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
         batch["tool_mask"] *= torch.tensor(is_trained, device=device)[:, None]
         token_count = (batch["tool_mask"] * batch["completion_mask"]).sum()
         batch["num_items_in_batch"] = self.accelerator.reduce(token_count, "sum")
-        if self.loss_type in _ROW_MEAN_LOSS_TYPES:
-            self._loss_scale = padded_count * rank_count / len(rows)
+        sample_count = sum(row is not _EMPTY_ROW for row in own_rows)
+        batch["is_sample"] = torch.arange(padded_count, device=device) < sample_count
+        batch["row_indexes"], self._row_count = indexes, len(rows)
         self._replace_metrics(rows, local_count * rank_count)
         return batch
 
@@ -164,3 +248,9 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
         for _ in range(min(len(logged), logged_row_count)):
             logged.pop()
         logged.extend(advantages)
+
+
+def _expand_rows(values: Any, indexes: list[int], row_count: int) -> Any:
+    expanded = values.new_zeros(row_count, values.size(1))
+    expanded[indexes] = values
+    return expanded

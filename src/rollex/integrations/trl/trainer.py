@@ -1,5 +1,6 @@
 """Connects `OffPolicyGRPOTrainer` to a run: its session, samples, checkpoints and versions."""
 
+import contextlib
 import logging
 import math
 import secrets
@@ -8,12 +9,21 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from accelerate.utils import broadcast_object_list
-from blake3 import blake3
+from accelerate.utils import broadcast_object_list, is_peft_model
 from msgspec.structs import replace
+from transformers.optimization import GreedyLR
+from transformers.trainer import SCHEDULER_NAME
 
 from rollex.integrations.trl.batches import OffPolicyGRPOTrainer, Row, create_row
 from rollex.integrations.trl.config import check_config
+from rollex.integrations.trl.restoring import (
+    IDENTIFIER_PREFIX,
+    ExtraTensors,
+    identify_model,
+    keep_configured_schedule,
+    keep_random_states,
+    load_saved_model,
+)
 from rollex.learner.batches import ExternalCheckpoint, Rank, TrainerState, TrainingSample
 from rollex.learner.checkpoints import (
     create_checkpoint_path,
@@ -33,9 +43,10 @@ EvaluateVersion = Callable[[int, bytes], Mapping[str, float]]
 
 _SUPPORTED_OPTIONS = ("peft_config", "callbacks", "optimizers", "processing_class")
 _PUBLISHED_LOG_KEYS = ("loss", "kl", "entropy", "grad_norm", "learning_rate")
-# A checkpoint has the model's identifier in this file. That of version 0 is the identifier alone.
+# A checkpoint has the model's identifier in this file. That of version 0 may be it alone.
 _IDENTIFIER_FILE_NAME = "initial-model.txt"
-_IDENTIFIER_PREFIX = b"trl "
+# Their rates follow from metrics, not from the number of steps.
+_METRIC_SCHEDULERS = (torch.optim.lr_scheduler.ReduceLROnPlateau, GreedyLR)
 
 
 class RollexGRPOTrainer(OffPolicyGRPOTrainer):
@@ -77,11 +88,16 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
             model = spec.options["model"]
             defaults = {"revision": spec.options.get("revision"), "dtype": "float32"}
             args.model_init_kwargs = defaults | (args.model_init_kwargs or {})
+        # TRL seeds the adapters that it creates from `peft_config`.
+        self._has_unseeded_adapters = not isinstance(model, str) and is_peft_model(model)
         super().__init__(model, args, max_importance_weight, **options)
         self._screen = create_screen(client, self._compute_logits) if use_screen else None
-        self._model_identifier = _identify_model(self.model)
+        self._model_identifier = identify_model(self.model)
+        reference = self.ref_model if args.sync_ref_model else None
+        self._extra_tensors = ExtraTensors(self.model, reference)
         self._checkpoint_directory: Path | None = None
-        self._temperatures = {args.temperature}
+        # The steps of the schedule that earlier runs have taken.
+        self._schedule_offset = 0
         self._has_started = False
 
     def train(self, resume_from_checkpoint: object = None, **options: Any) -> Any:
@@ -96,8 +112,18 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         self._has_started = True
         [token] = broadcast_object_list([secrets.randbits(63)])
         rank = Rank(self.accelerator.process_index, self.accelerator.num_processes, token)
-        resume = self.client.open_session(self._create_initial_state, rank)
-        return super().train(self._find_trainer_checkpoint(resume.checkpoint), **options)
+        # Only the launch that creates the run evaluates version 0, which may draw random numbers.
+        with keep_random_states(self.accelerator.device):
+            resume = self.client.open_session(self._create_initial_state, rank)
+            directory = self._restore_model(resume.checkpoint)
+            if self.accelerator.is_main_process:
+                self.client.confirm_weights(self.policy.export_weights(self.model))
+                delete_checkpoints(self.client.list_released_checkpoints())
+        # A scheduler that was passed cannot be extended, so it starts again with each run.
+        if directory and self.lr_scheduler is None:
+            scheduler_state = torch.load(directory / SCHEDULER_NAME, "cpu", weights_only=True)
+            self._schedule_offset = max(0, scheduler_state.get("last_epoch", 0) - self.client.step)
+        return super().train(directory and str(directory), **options)
 
     def read_samples(self) -> list[TrainingSample]:
         """Return this rank's samples of the step. Override it to inspect them."""
@@ -109,14 +135,6 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
 
     def read_rows(self) -> list[Row]:
         samples = self.read_samples()
-        # These samples are consumed, so a refusal would stop every restart too.
-        for value in {each.record.sampling.temperature for each in samples} - self._temperatures:
-            self._temperatures.add(value)
-            logger.warning(
-                "step %d has samples at temperature %s; the loss keeps GRPOConfig.temperature %s, "
-                "and only the truncated importance weights correct for the difference",
-                *(self.client.step, value, self.args.temperature),
-            )
         return [create_row(s, self.policy.encode_prompt(s.problem.prompt)) for s in samples]
 
     def _compute_logits(self, samples: Sequence[TrainingSample]) -> Iterator[Any]:
@@ -131,17 +149,37 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
     def _create_initial_state(self) -> TrainerState:
         weights = self.policy.export_weights(self.model)
         metrics = self._evaluate_version(0, weights) if self._evaluate_version else {}
-        return TrainerState(weights, self._model_identifier, dict(metrics))
+        checkpoint: bytes | ExternalCheckpoint = self._model_identifier
+        if self._has_unseeded_adapters:
+            with create_checkpoint_path(self.args.output_dir) as directory:
+                directory.mkdir()
+                checkpoint = self._finish_checkpoint(directory)
+        return TrainerState(weights, checkpoint, dict(metrics))
 
-    def _find_trainer_checkpoint(self, checkpoint: bytes | ExternalCheckpoint) -> str | None:
+    def _restore_model(self, checkpoint: bytes | ExternalCheckpoint) -> Path | None:
         """Return the directory for `resume_from_checkpoint`, or None at the initial weights."""
-        identifier, trainer_directory = checkpoint, None
+        identifier, directory = checkpoint, None
         if isinstance(checkpoint, ExternalCheckpoint):
-            path = verify_checkpoint(checkpoint) / _IDENTIFIER_FILE_NAME
-            if path.exists():
+            directory = verify_checkpoint(checkpoint)
+            if (path := directory / _IDENTIFIER_FILE_NAME).exists():
                 identifier = path.read_bytes()
-                [trainer_directory] = map(str, path.parent.glob("checkpoint-*"))
-        if not (isinstance(identifier, bytes) and identifier.startswith(_IDENTIFIER_PREFIX)):
+        self._check_identifier(identifier)
+        if directory is None:
+            return None
+        trainer_directory = next(directory.glob("checkpoint-*"), None)
+        has_extra_tensors = self._extra_tensors.load_tensors(directory)
+        if trainer_directory is None:
+            return None
+        if not is_peft_model(self.model):
+            load_saved_model(self.model, trainer_directory)
+        elif not has_extra_tensors:
+            super()._load_from_checkpoint(str(trainer_directory))
+        if self.args.sync_ref_model and not has_extra_tensors:
+            logger.warning("%s has no KL reference, so that is the initial model", directory)
+        return trainer_directory
+
+    def _check_identifier(self, identifier: bytes | ExternalCheckpoint) -> None:
+        if not (isinstance(identifier, bytes) and identifier.startswith(IDENTIFIER_PREFIX)):
             raise ConfigError(
                 "the run's checkpoint is from another trainer than RollexGRPOTrainer; resume with "
                 "that trainer, or create a new run from the model of `rollex weights export`"
@@ -151,7 +189,20 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
                 "the model's initial parameters, their dtype or the adapters of peft_config differ "
                 "from those that the run was created with; restore them to resume"
             )
-        return trainer_directory
+
+    def _load_from_checkpoint(self, *_: Any) -> None:
+        """`train` has restored the model. The inherited method skips tensors of other names."""
+
+    def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
+        return super().create_scheduler(self._schedule_offset + num_training_steps, optimizer)
+
+    def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
+        if checkpoint is None or isinstance(self.lr_scheduler, _METRIC_SCHEDULERS):
+            super()._load_optimizer_and_scheduler(checkpoint)
+            return
+        step_count = self._schedule_offset + self.client.step
+        with keep_configured_schedule(self.optimizer, self.lr_scheduler, step_count):
+            super()._load_optimizer_and_scheduler(checkpoint)
 
     def _init_training_state(self, *args: Any, **kwargs: Any) -> tuple[int, int]:
         """Return the epoch and the step in it. A new run may start from another's checkpoint."""
@@ -172,18 +223,24 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         state = self._export_state() if self.accelerator.is_main_process else None
         [has_checkpoint] = broadcast_object_list([self._is_checkpoint_needed()])
         if has_checkpoint:
-            with create_checkpoint_path(self.args.output_dir) as directory:
+            # Where locks are local to a machine, another rank would take the path for abandoned.
+            new_path = create_checkpoint_path(self.args.output_dir)
+            with new_path if state else contextlib.nullcontext() as directory:
                 # Every rank writes the state of its random generators, into rank 0's directory.
                 [self._checkpoint_directory] = broadcast_object_list([directory])
                 super()._save_checkpoint(model, trial)
                 self._checkpoint_directory = None
                 self.accelerator.wait_for_everyone()
-                if state:
-                    (directory / _IDENTIFIER_FILE_NAME).write_bytes(self._model_identifier)
-                    state = replace(state, checkpoint=finish_checkpoint(directory))
+                if state and directory:
+                    state = replace(state, checkpoint=self._finish_checkpoint(directory))
         self.client.publish_version(state)
         if state:
             delete_checkpoints(self.client.list_released_checkpoints())
+
+    def _finish_checkpoint(self, directory: Path) -> ExternalCheckpoint:
+        self._extra_tensors.save_tensors(directory)
+        (directory / _IDENTIFIER_FILE_NAME).write_bytes(self._model_identifier)
+        return finish_checkpoint(directory)
 
     def _is_checkpoint_needed(self) -> bool:
         is_scheduled = self.state.global_step % self._checkpoint_every_steps == 0
@@ -204,14 +261,3 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         values = {key: logs.get(key) for key in _PUBLISHED_LOG_KEYS}
         finite = {k: float(v) for k, v in values.items() if v is not None and math.isfinite(v)}
         return finite | {"reward": self.step_metrics["reward"]}
-
-
-def _identify_model(model: Any) -> bytes:
-    """A LoRA checkpoint lacks the base model, and every checkpoint lacks the KL reference."""
-    hasher, adapter_names = blake3(), set(getattr(model, "peft_config", ()))
-    for name, parameter in model.named_parameters():
-        hasher.update(f"{name} {tuple(parameter.shape)}".encode())
-        # An adapter's initial values are random.
-        if adapter_names.isdisjoint(name.split(".")):
-            hasher.update(parameter.detach().cpu().reshape(-1).view(torch.uint8).numpy().data)
-    return _IDENTIFIER_PREFIX + hasher.hexdigest().encode()
