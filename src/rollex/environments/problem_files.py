@@ -131,6 +131,8 @@ def _parse_rows(
                     f"the first {row_count} rows of {path} are malformed:"
                     + malformed.format_report()
                 ) from error
+        except Exception as error:
+            raise ProblemFileError(f"{location}: the row cannot be read: {error!r}") from error
         else:
             yield _Candidate(location, row, problem, compute_digest(encoded), len(encoded))
     if malformed.count > _MAX_MALFORMED_SHARE * row_count:

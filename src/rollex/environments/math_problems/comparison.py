@@ -11,6 +11,7 @@ from rollex.environments.math_problems import notation, prompts, references
 from rollex.environments.math_problems.latex import add_degree_signs, rewrite_as_latex
 from rollex.environments.math_problems.notation import WORD, Notation, normalize_text, parse_literal
 from rollex.environments.math_problems.references import ReferenceType, parse_reference
+from rollex.environments.math_problems.sequences import compare_sequences
 from rollex.environments.math_problems.units import SCALES, are_units_compatible
 from rollex.environments.math_problems.values import VARIABLE, Value, parse_value
 
@@ -18,6 +19,11 @@ _COMPARISON_TIMEOUT_S = 5
 # The parser adds adjacent numbers, ignores a base, divides a time of day, and expands a large
 # exponent in a call that its timeout cannot interrupt.
 _NOT_LATEX = re.compile(r"(?<![\^_])\d \d|\d_|\d:\d\d|\dE[-+]?\d{4}")
+# The parser reads these as a product or a remainder: a labeled choice, the minutes after degrees,
+# a modulus, and a cross product.
+_NOT_ARITHMETIC = re.compile(
+    r"(?m)^\( ?[A-Z] ?\) ?[\d\\]|\^\\circ ?\d|\\pmod|\\equiv.*mod|\\vec ?\{?\w+\}? ?\\times ?\\vec"
+)
 # A prompt may contain a number that is too large to evaluate.
 _HUGE_NUMBER = re.compile(r"\^\{[^{}]*[\^!]|\^\{?\d{6}|\d{6}!|!\)?!|\}\)?!")
 # It has enough places to be a rounded value.
@@ -121,11 +127,13 @@ class _Comparison:
             return False
         if normalize_text(expected.text) == normalize_text(actual.text):
             return True
+        has_one_name = not (expected.name and actual.name) or expected.name == actual.name
+        if (is_same := compare_sequences(*map(_remove_name, (expected, actual)))) is not None:
+            return is_same and has_one_name
         if _EVENT.fullmatch(name := normalize_text(actual.name)):
             events = set(filter(_EVENT.fullmatch, map(normalize_text, self._formulas)))
             if events and name not in events:
                 return False
-        has_one_name = not (expected.name and actual.name) or expected.name == actual.name
         is_scalar = not (_EQUALS.search(expected.expression) or _RELATION.search(expected.text))
         is_chain = _EQUALS.search(actual.expression) is not None
         if has_one_name and is_scalar and not is_chain:
@@ -281,6 +289,10 @@ def _is_decimal(value: Value) -> bool:
     return re.fullmatch(pattern, value.expression) is not None
 
 
+def _remove_name(value: Value) -> str:
+    return _EQUALS.split(value.text, maxsplit=1)[-1].strip() if value.name else value.text
+
+
 def _remove_unit(value: Value) -> str:
     return f"{value.name} = {value.expression}" if value.name else value.expression
 
@@ -311,7 +323,9 @@ def _split_ratio(text: str) -> list[str]:
 
 def _are_parsable(reference: str, answer: str, source: str) -> bool:
     """The parser reads letters as a product, so it equates anagrams."""
-    if any(pattern.search(f"{reference}\n{answer}") for pattern in (WORD, _NOT_LATEX)):
+    if any(
+        pattern.search(f"{reference}\n{answer}") for pattern in (WORD, _NOT_LATEX, _NOT_ARITHMETIC)
+    ):
         return False
     is_text = "\\text" in source or (reference.isupper() and len(reference) > 2)
     if is_text and all(re.fullmatch("[a-zA-Z]{2,}", each) for each in (reference, answer)):

@@ -8,10 +8,13 @@ from typing import Any
 
 import msgspec
 
+from rollex.environments.extra_fields import join_data_fields
 from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.math_problems.choices import add_choices
 from rollex.environments.math_problems.comparison import compare_answer
-from rollex.environments.math_problems.extraction import extract_answer
-from rollex.environments.math_problems.references import read_reference
+from rollex.environments.math_problems.extraction import BOX, extract_answer
+from rollex.environments.math_problems.notation import has_recent_character
+from rollex.environments.math_problems.references import is_placeholder, read_reference
 from rollex.environments.math_problems.rewards import call_reward
 from rollex.environments.problem_files import (
     Row,
@@ -31,7 +34,9 @@ logger = logging.getLogger(__name__)
 
 # Raise it with any change that can alter a reference or a score. Problems carry it, and a score
 # under other rules than its problem's is not reproducible.
-RULES_VERSION = 5
+RULES_VERSION = 6
+# From this version on, a reference keeps its notation.
+_NOTATION_RULES_VERSION = 5
 CORRECTNESS = "correctness"
 DEFAULT_INSTRUCTION = 'Think step by step, and give the final answer after "####".'
 _PROMPT_FIELDS = ("prompt", "question", "problem", "query", "input")
@@ -39,6 +44,7 @@ _ANSWER_FIELDS = (
     *("ground_truth", "answer", "final_answer", "expected_answer", "gt_answer", "gold"),
     *("solution", "target", "label"),
 )
+_PLAIN_NUMBER = re.compile(r"-?[0-9]+(?:\.[0-9]+)?")
 _INTEGER_PAIR = re.compile(r"[-+]?\d+,\d+")
 
 
@@ -120,44 +126,52 @@ class MathEnvironment:
             name: call_reward(function, problem, completion)
             for name, function in self._functions.items()
         }
-        score = Score(0.0)
+        score = Score(0.0, is_reproducible=_has_current_rules(problem))
         if CORRECTNESS in self._weights and "answer" in problem.reference:
             text = strip_reasoning(completion) if final_text is None else final_text
-            score = self._check_answer(problem, text)
+            answer = extract_answer(text)
+            score = self._check_answer(problem, answer)
+            if not _is_portable(problem, text, answer):
+                score = msgspec.structs.replace(score, is_reproducible=False)
             values[CORRECTNESS] = score.value
         terms = [self._weights[name] * value for name, value in values.items() if value is not None]
         if values and not terms:
             raise ValueError(f"every reward function returned None: {', '.join(values)}")
-        is_reproducible = score.is_reproducible and _has_current_rules(problem)
-        score = Score(math.fsum(terms), score.status, is_reproducible)
+        score = Score(math.fsum(terms), score.status, score.is_reproducible)
         # The only component would equal the reward, and the ledger would store it per sample.
         if self._weights == {CORRECTNESS: 1.0}:
             return score
         components = {name: value for name, value in values.items() if value is not None}
         return msgspec.structs.replace(score, components=components)
 
-    def _check_answer(self, problem: Problem, final_text: str) -> Score:
-        if (answer := extract_answer(final_text)) is None:
+    def _check_answer(self, problem: Problem, answer: str | None) -> Score:
+        if answer is None:
             return Score(0.0, ScoreStatus.UNPARSED)
+        # Earlier releases stored such rows.
+        if is_placeholder(problem.reference["answer"]):
+            return Score(0.0)
         return compare_answer(
             problem.reference["answer"],
             answer,
             _join_messages(problem.prompt),
             use_math_verify=self._use_math_verify,
             # Earlier releases stored a decimal as a fraction.
-            has_notation=_has_current_rules(problem),
+            has_notation=problem.reference["rules_version"] >= _NOTATION_RULES_VERSION,
         )
 
     def _parse_row(self, row: Row) -> Problem:
         fields = _merge_fields(row)
         field, value = find_field(fields, *_PROMPT_FIELDS)
-        if isinstance(value, list):
-            prompt = read_conversation(value)
-        else:
-            prompt = f"{get_text(fields, field).strip()}\n{self._instruction}".strip()
-        reference: dict[str, Any] = {"rules_version": RULES_VERSION}
+        conversation = read_conversation(value) if isinstance(value, list) else ""
+        question = _join_messages(conversation) if conversation else get_text(fields, field).strip()
+        # Without correctness, the other columns belong to the reward functions.
         if CORRECTNESS in self._weights:
             _, answer = find_field(fields, *_ANSWER_FIELDS)
+            question = join_data_fields(fields, question, ("input",), can_extend=not conversation)
+            question, answer = add_choices(fields, question, answer, can_extend=not conversation)
+        prompt = conversation or f"{question}\n{self._instruction}".strip()
+        reference: dict[str, Any] = {"rules_version": RULES_VERSION}
+        if CORRECTNESS in self._weights:
             reference["answer"] = read_reference(answer, _join_messages(prompt))
         if self._stores_columns:
             reference["is_conversation"] = isinstance(value, list)
@@ -167,6 +181,19 @@ class MathEnvironment:
 
 def _has_current_rules(problem: Problem) -> bool:
     return bool(problem.reference["rules_version"] == RULES_VERSION)
+
+
+def _is_portable(problem: Problem, final_text: str, answer: str | None) -> bool:
+    """Whether the release that stored `problem`, and every Python, read the texts as this one."""
+    reference = problem.reference["answer"]
+    if any(map(has_recent_character, (final_text, reference, problem.prompt))):
+        return False
+    # Versions 5 and 6 agree on plain numbers, so an upgraded run keeps its scoring cases.
+    return _has_current_rules(problem) or (
+        (problem.reference["rules_version"], RULES_VERSION) == (5, 6)
+        and not any(box["digits"] for box in BOX.finditer(final_text))
+        and (answer is None or all(map(_PLAIN_NUMBER.fullmatch, (reference, answer))))
+    )
 
 
 def _join_messages(prompt: str) -> str:

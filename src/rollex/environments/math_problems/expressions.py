@@ -79,7 +79,7 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], prompt: st
     if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
-    terms = [parse_expression(text, is_real) for text in texts]
+    terms = [parse_expression(text, is_real, prompt) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
     comparison = _Comparison(texts, prompt, is_real)
     if len(expected) == 1:
@@ -233,7 +233,9 @@ class _Comparison:
         for text in filter(_NAMING_FORMULA.fullmatch, list_formulas(self._prompt)):
             # The parser raises `Exception` for text that is no expression.
             with contextlib.suppress(Exception):
-                expression = parse_expression(normalize_expression(text), self._is_real)
+                expression = parse_expression(
+                    normalize_expression(text), self._is_real, self._prompt
+                )
                 expressions.append(expression.doit())
         return expressions
 

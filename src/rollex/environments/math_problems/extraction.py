@@ -7,7 +7,7 @@ from rollex.environments.math_problems.notation import MAX_ANSWER_LENGTH, WORD, 
 from rollex.environments.math_problems.values import LABEL, list_values, remove_label
 
 # TeX needs no braces around an argument of one character.
-BOX = re.compile(r"\\(?:boxed|fbox|framebox)(?:\s*\{| +(?P<digits>\d+))")
+BOX = re.compile(r"\\(?:boxed|fbox|framebox)(?:\s*\{| +(?P<digits>\d+(?:[.,/]\d+)*))")
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")

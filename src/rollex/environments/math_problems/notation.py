@@ -152,6 +152,15 @@ def normalize_text(text: str) -> str:
     return text.casefold() if is_prose and text.isalpha() and len(text) > 1 else text
 
 
+def has_recent_character(text: str) -> bool:
+    """Whether another Python, with other Unicode tables, may read `text` differently."""
+    return not text.isascii() and any(
+        unicodedata.ucd_3_2_0.category(character) == "Cn"
+        and (unicodedata.category(character) == "Cn" or character.isalnum() or character.isspace())
+        for character in set(text)
+    )
+
+
 def _expand_vulgar_fraction(match: re.Match[str]) -> str:
     return _format_fraction(Fraction(unicodedata.numeric(match[0][-1])).limit_denominator(10))
 

@@ -7,6 +7,8 @@ import sympy
 from latex2sympy2_extended import NormalizationConfig, normalize_latex
 from latex2sympy2_extended.latex2sympy2 import ConversionConfig, _Latex2Sympy
 
+from rollex.environments.math_problems.prompts import list_function_names
+
 DECIMAL = re.compile(r"\d*\.\d+")
 
 # Its removal of units would also turn `2ab` into 2.
@@ -21,10 +23,22 @@ _REWRITES = [
             r"(?<![\d^_.])(\d+) ?(\{)?(\\frac ?\{ ?\d+ ?\} ?\{ ?\d+ ?\})(?(2)\})",
             r"{(\1+\3)}",
         ),
+        # These letters form one name, and no product. An angle can be read from either end.
+        (
+            r"(?:\\angle|∠) ?(\{)?((?: ?[A-Z](?:_\w|_\{\w+\})?){3})(?(1) ?\})",
+            lambda match: _format_name("angle", _orient_points(match[2])),
+        ),
+        (
+            r"(?<![\w\\{])(?:II+|I[VX]|X*VI+|X+I+[VX]?|X+V)(?![\w(])",
+            lambda match: _format_name("numeral", match[0]),
+        ),
         # The parser reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
         (r"(?<!\\)I", r"\\iota "),
         (r"\\varnothing", r"\\emptyset"),
         (r"\\Gamma(?! ?\()", r"\\omicron "),
+        # It reads `\gamma` as a function of what follows.
+        (r"\\gamma(?![a-z])", r"\\text{gamma}"),
+        (r"\\log_e", r"\\log_{e}"),
     )
 ]
 # The parser reads the product `d h` as a differential, and `i` as a variable.
@@ -36,9 +50,22 @@ _BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
 
 
 class _Parser(_Latex2Sympy):  # type: ignore[misc]
-    """The base class adds an integer and a rational that are adjacent, also in `2(3)`."""
+    function_names: frozenset[str] = frozenset()
+
+    def handle_gcd_lcm(self, f: str, args: Any) -> Any:
+        """The base class takes those of polynomials, by which `gcd(m, n)` is 1."""
+        if all(argument.is_number for argument in args):
+            return super().handle_gcd_lcm(f, args)
+        return sympy.Function(f)(
+            *sorted((each.doit() for each in args), key=sympy.default_sort_key)
+        )
 
     def convert_postfix_list(self, arr: Any, i: int = 0) -> Any:
+        """The base class adds the adjacent numbers of `2(3)`, and multiplies in `f(x + 1)`."""
+        name, *following = (each.getText() for each in arr[i : i + 2])
+        if name in self.function_names and following and following[0].startswith("("):
+            value = sympy.Function(name)(self.convert_postfix(arr[i + 1]).doit())
+            return value * self.convert_postfix_list(arr, i + 2) if arr[i + 2 :] else value
         factor = super().convert_postfix_list(arr, i)
         is_rational = i > 0 and isinstance(factor, sympy.Rational)
         return sympy.Mul(1, factor, evaluate=False) if is_rational else factor
@@ -53,7 +80,17 @@ def normalize_expression(text: str) -> str:
     return _DIFFERENTIAL.sub(r"\1{d}", _IMAGINARY_UNIT.sub("I", text))
 
 
-def parse_expression(text: str, is_real: bool) -> Any:
+def _orient_points(text: str) -> str:
+    points = re.findall(r"[A-Z][^A-Z]*", re.sub(r"[ _{}]", "", text))
+    return min("".join(points), "".join(reversed(points)))
+
+
+def _format_name(kind: str, name: str) -> str:
+    """No later rewrite changes these digits, as it would an `I`."""
+    return rf"\text{{{kind}}}_{{{int.from_bytes(name.encode())}}}"
+
+
+def parse_expression(text: str, is_real: bool, prompt: str = "") -> Any:
     """Decimals become fractions, so that no arithmetic rounds them."""
 
     def format_fraction(match: re.Match[str]) -> str:
@@ -63,6 +100,7 @@ def parse_expression(text: str, is_real: bool) -> Any:
     text = re.sub(r"(\d*\.\d+|\d+) ?\\%", r"{(\1 \\cdot 0.01)}", text)
     text = re.sub(r"(?<=[\d.])E([-+]?\d+)", r" \\cdot 10^{\1}", text)
     parser = _Parser(is_real=is_real, config=_CONVERSION)
+    parser.function_names = list_function_names(prompt)
     return parser.parse(DECIMAL.sub(format_fraction, _expand_signs(text)))
 
 

@@ -12,9 +12,16 @@ _PROSE = re.compile(
     rf"(?<![\\a-zA-Z])(?!(?:{FUNCTION_NAME}|sqrt|pi|[xyz]{{2}})(?![a-z]))[a-zA-Z]{{2,}}"
     r"|[?$\n]|[.,:;](?!\S)(?![^()]*\))"
 )
+_FUNCTION_VALUE = re.compile(r"(?<![\\a-zA-Z])([a-zA-Z]|\\(?:var)?phi|\\sigma|\\tau)\([a-z]\)")
 _LABELED_VALUE = re.compile(r"\(? ?(?P<label>[A-Z]) ?[).:] ?(?P<value>.+)")
 _CHOICE_LABEL = re.compile(
     r"(?:\\[a-z]+ ?\{ ?\(?|(?<![^\s$])\(|^)([A-Z])(?:[).:][ \\]*\}|\)|[.:] )", re.MULTILINE
+)
+_ORDER_REQUEST = re.compile(
+    r"""(?ix) \b(?: (?:list|enter|write|give|express|arrange|order|put|sort|rank) \b[^.?!]{0,120}?
+        \b(?: in\ (?:[ia]n?[cs]\w+ing|de[cs]\w+ing|that|this)\ order
+            | from\ (?:the\ )?(?:least|smallest|lowest|greatest|largest|highest)\ to )
+    | (?:find|list|write|give|what\ are)\ (?:out\ )?the\ (?:first|next)\ \w+\ terms )\b"""
 )
 # After a number, a percent sign belongs to the problem's data.
 _PERCENT_REQUEST = re.compile(r"(?i)(?<![\d\\])(?<!\d )(?:\bper ?cent|\\?%)")
@@ -41,13 +48,25 @@ def list_formulas(prompt: str) -> tuple[str, ...]:
 
 def is_variable(letter: str, prompt: str) -> bool:
     formulas = " ".join(map("".join, _DELIMITED_FORMULA.findall(prompt)))
+    letter = re.escape(letter)
     return bool(re.search(rf"(?<![\\a-zA-Z'/]){letter}(?![a-zA-Z])", formulas)) and not re.search(
         rf"\\(?:text|mathrm) ?\{{[ ~]*{letter}\b", formulas
     )
 
 
+@lru_cache(maxsize=256)
+def list_function_names(prompt: str) -> frozenset[str]:
+    """Return the names that `prompt` applies to a variable, and `f` unless it is a variable."""
+    names = frozenset(_FUNCTION_VALUE.findall(prompt))
+    return names if is_variable("f", prompt) and "f:" not in prompt else names | {"f"}
+
+
 def is_percentage_requested(prompt: str) -> bool:
     return _PERCENT_REQUEST.search(prompt) is not None
+
+
+def is_order_requested(prompt: str) -> bool:
+    return _ORDER_REQUEST.search(prompt) is not None
 
 
 def split_label(text: str) -> tuple[str, str] | None:
@@ -56,12 +75,17 @@ def split_label(text: str) -> tuple[str, str] | None:
     return (f"({match['label']})", match["value"]) if match else None
 
 
+def map_listed_choices(prompt: str) -> dict[str, str]:
+    """Return the text that follows each label of `prompt`, by the label's letter."""
+    _, *pieces = _CHOICE_LABEL.split(prompt)
+    return dict(zip(pieces[::2], pieces[1::2], strict=True))
+
+
 def split_listed_choice(text: str, prompt: str) -> tuple[str, str] | None:
     """Return the label and value of `text` if the prompt lists that choice."""
     if not (parts := split_label(text)):
         return None
-    _, *pieces = _CHOICE_LABEL.split(prompt)
-    choices = dict(zip(pieces[::2], pieces[1::2], strict=True))
+    choices = map_listed_choices(prompt)
     choice = choices.get(parts[0][1], "").strip().partition("\n")[0]
     is_listed = len(choices) > 1 and remove_formatting(choice).rstrip(" ,;.") == parts[1]
     return parts if is_listed else None

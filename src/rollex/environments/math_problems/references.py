@@ -15,6 +15,7 @@ from rollex.environments.math_problems.notation import (
     remove_formatting,
 )
 from rollex.environments.math_problems.prompts import (
+    is_order_requested,
     list_formulas,
     split_label,
     split_listed_choice,
@@ -27,6 +28,13 @@ _MAX_TEXT_WORD_COUNT = 6
 # JSON reads the `\t` of `\text` as a tab, unless the file doubles the backslash.
 _DAMAGED_COMMAND = re.compile(
     r"\t(?=ext|imes|frac|heta)|\f(?=rac)|\x08(?=inom|egin|oxed)|^(?=rac\{)"
+)
+# Data sets have these in place of the answer to a proof, or of one that they could not extract.
+_PLACEHOLDER = re.compile(
+    r"""(?x) [(\[<]? (?: N/A | n/a | (?i: (?:see\ (?:the\ )?)?(?:proof|solution|explanation)s?
+    (?:\ (?:above|below|omitted|required|complete|problem))? | prove[dn]? | q\.?e\.?d | omitted
+    | not[\ _-]?(?:found|available|provided) | no[\ _]answer | null | nan | tbd | todo )
+    | (?:证明|答案)?(?:略|详?见解析|见解答) | 证明 | [?]+ ) [)\]>]?"""
 )
 _INTEGER = re.compile(r"0|-?[1-9][0-9]{0,99}")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
@@ -81,6 +89,8 @@ def read_reference(field: object, prompt: str) -> str:
         raise ValueError(f"the answer {text!r} is ambiguous; write numbers as in 1234.5")
     if not value.text:
         raise ValueError(f"the answer {field!r:.60} is empty")
+    if is_placeholder(text):
+        raise UnsolvableRowError(f"the answer {text!r} is a placeholder, with no value to compare")
     if len(text) > MAX_ANSWER_LENGTH or (reference.type is ReferenceType.TEXT and _is_prose(text)):
         error_type = ValueError if "\n" in text else UnsolvableRowError
         raise error_type(f"the answer {text!r:.60} is prose or too long, with no value to compare")
@@ -91,6 +101,10 @@ def read_reference(field: object, prompt: str) -> str:
     if value.literal and is_decimal and is_bare and value.literal.number.denominator == 1:
         return str(value.literal.number)
     return " ".join(text.split())
+
+
+def is_placeholder(reference: str) -> bool:
+    return _PLACEHOLDER.fullmatch(remove_label(reference[:MAX_ANSWER_LENGTH])) is not None
 
 
 @lru_cache(maxsize=1024)
@@ -141,7 +155,10 @@ def _read_text(field: object) -> str:
     if isinstance(field, int | float | Decimal) and not isinstance(field, bool):
         if not Decimal(field).is_finite():
             raise ValueError(f"the answer is {field}; expected a finite number")
-        return format(Decimal(str(field)), "f")
+        # The last digit of a computed float, as in 0.30000000000000004, is a rounding error.
+        rounded = f"{field:.15g}" if isinstance(field, float) and abs(field) < 10**14 else ""
+        is_noisy = rounded and len(rounded) + 4 < len(str(field))
+        return format(Decimal(rounded if is_noisy else str(field)), "f")
     if not isinstance(field, str):
         raise ValueError(f"the answer is {field!r:.60}; expected text, a number or a list of them")
     if _INTEGER.fullmatch(field):
@@ -173,9 +190,9 @@ def _list_parts(source: str, whole: Value, prompt: str) -> list[str]:
 
 
 def _is_ordered_list(value: Value, prompt: str) -> bool:
-    """Whether `value` is a list without brackets, and the prompt has a tuple of as many names."""
+    """Whether `value` is a list without brackets, and the prompt gives it an order."""
     comma_count = value.expression.count(",")
     if value.literal or not comma_count or re.search(r"[(\[=<>]|\\\{|\\langle", value.expression):
         return False
     tuples = filter(_VARIABLE_TUPLE.fullmatch, list_formulas(prompt))
-    return any(each.count(",") == comma_count for each in tuples)
+    return is_order_requested(prompt) or any(each.count(",") == comma_count for each in tuples)

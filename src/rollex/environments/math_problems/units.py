@@ -88,6 +88,11 @@ def parse_unit(phrase: str, context: str, is_text_mode: bool) -> Unit | None:
     return tuple(symbol or stem for symbol, stem in zip(symbols, stems, strict=True))
 
 
+def parse_measure(word: str) -> str:
+    """Return the symbol of the unit of measurement that `word` spells, or ""."""
+    return _find_symbol(word, is_text_mode=False)
+
+
 def are_units_compatible(first: Unit, second: Unit) -> bool:
     if not first or not second:
         return True

@@ -52,7 +52,8 @@ _SCALE_WORD = rf"\ (?i:{'|'.join(SCALES)})s?\b"
 _QUANTITY = re.compile(
     rf"""(?P<value> .*? (?:[\d}})]|\\pi) ) (?P<scales> (?:{_SCALE_WORD})* ) (?!{_SCALE_WORD})
     (?P<sign> \\% | \ ?\^\\circ(?:\ ?[CF]\b)? )?
-    (?P<unit> \ ?[¢\u3001-\ud7a3]{{1,3}} | (?:(?:\ ?/\ ?|\ (?:\\cdot\ +)?){_UNIT_WORD}){{0,5}} )""",
+    (?P<unit> \ ?[¢\u3001-\ud7a3]{{1,3}}
+    | (?!\ \\cdot) (?:(?:\ ?/\ ?|\ (?:\\cdot\ +)?){_UNIT_WORD}){{0,5}} )""",
     re.VERBOSE,
 )
 # A lone `$` opens no formula.

@@ -1,0 +1,120 @@
+"""Rewards of `math` for notations that are no arithmetic. The cases are model-labelled."""
+
+import re
+
+import pytest
+
+from rollex import Problem, Score
+from rollex.environments.math_problems import MathEnvironment
+from tests.unit.environments.test_math_context import CHOICES, check_rewards, format_boxes
+from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
+
+# The reference, correct answers, and wrong ones.
+NOTATIONS = [
+    (r"2 \cdot n", ["2n", r"n \cdot 2"], [r"3 \cdot n", "2"]),
+    ("3s", [r"3 \cdot s"], [r"3 \cdot m", r"3 \cdot AB"]),
+    (r"5 \text{ N} \cdot \text{m}", ["5"], ["6"]),
+    (r"m+n-\gcd(m,n)", [r"n+m-\gcd(n,m)"], ["m+n-1", r"m+n-\gcd(m,k)"]),
+    (r"\operatorname{lcm}(p,q)", [r"\operatorname{lcm}(q,p)"], ["pq", r"\gcd(p,q)"]),
+    (r"\gcd(4,6) x", ["2x"], ["x"]),
+    ("(1)(4)", ["(4)(1)", "(1), (4)", "1, 4", "(1) and (4)"], ["(4)", "4", "(2)(2)"]),
+    ("(4)", ["4"], ["(1)(4)"]),
+    ("(i)(ii)", ["(ii), (i)"], ["(iii)"]),
+    (r"40^\circ 30'", [r"40^{\circ} 30^{\prime}", "x = 40° 30'"], [r"30^\circ 40'", "1200"]),
+    (r"3 \text{ h } 20 \text{ min}", ["3 hours 20 minutes"], ["4 h 15 min", "20 h 3 min"]),
+    ("5 ft 4 in", ["5 feet and 4 inches"], ["4 ft 5 in", "2 ft 10 in"]),
+    (r"x \equiv 2 \mod 5", [r"x \equiv 2 \pmod{5}", r"2 \pmod 5"], [r"x \equiv 2 \mod 7", "2"]),
+    (r"n \equiv 1 \pmod{6}", [r"n \equiv 1 (\text{mod } 6)"], [r"n \equiv 6 \pmod{1}"]),
+    ("(x+2)f(x+1)", ["f(1+x)(x+2)"], ["(x+1)f(x+2)"]),
+    ("a(x+1)", ["ax+a"], ["ax+1"]),
+    (r"\angle ABC", [r"\angle CBA"], [r"\angle BAC"]),
+    (r"\angle CAB = 60^\circ", [r"\angle BAC = 60^\circ", "60"], [r"\angle ACB = 60^\circ"]),
+    ("IV", [r"\text{IV}"], ["VI"]),
+    ("I, IV", ["IV, I"], ["I, VI"]),
+    (r"\vec{a} \times \vec{b}", [r"\vec{a}\times\vec{b}"], [r"\vec{b} \times \vec{a}"]),
+    (r"\lambda+\gamma", [r"\gamma+\lambda"], [r"\gamma\lambda"]),
+    (r"\ln 2", [r"\log_e 2"], [r"\log_e 3"]),
+]
+
+
+@pytest.mark.parametrize(("reference", "correct", "wrong"), NOTATIONS)
+def test_a_notation_keeps_its_meaning(reference, correct, wrong):
+    check_rewards(1, reference, format_boxes(reference, *correct))
+    check_rewards(0, reference, format_boxes(*wrong))
+
+
+@pytest.mark.parametrize("reference", [each for each, *_ in NOTATIONS if "gcd(4" not in each])
+def test_a_mutated_reference_scores_0(reference):
+    numbers = list(re.finditer(r"\d+", reference))
+    mutants = [f"{reference[: m.start()]}{int(m[0]) + 1}{reference[m.end() :]}" for m in numbers]
+    check_rewards(0, reference, format_boxes(*mutants))
+
+
+def test_a_label_is_no_factor():
+    check_rewards(0, "B", format_boxes("(B) 1"), CHOICES)
+    check_rewards(1, "B", format_boxes("(B) 9"), CHOICES)
+
+
+def test_a_prompt_shows_which_letters_are_functions():
+    check_rewards(0, "2g(x+1)", format_boxes("g(2x+2)"), "Let $g(x) = x^2$.")
+    check_rewards(1, "2g(x+1)", format_boxes("g(2x+2)"), "The acceleration is $g$.")
+
+
+def test_a_product_in_the_prompt_changes_no_score():
+    check_rewards(1, r"\frac{3}{2}", ["#### 1.5"], r"If $AB = 2 \cdot BC$, find $AC/AB$.")
+
+
+@pytest.mark.parametrize(
+    ("prompt", "expected"),
+    [
+        ("Enter the roots in increasing order, separated by commas.", 0),
+        ("List the values from least to greatest.", 0),
+        ("Find the first three terms of the sequence.", 0),
+        ("Three numbers are in increasing order. Find all values of the first.", 1),
+    ],
+)
+def test_a_list_has_the_order_that_the_prompt_requests(prompt, expected):
+    check_rewards(1, "1, 2, 4", format_boxes("1,2,4"), prompt)
+    check_rewards(expected, "1, 2, 4", format_boxes("4, 2, 1"), prompt)
+
+
+def test_a_box_without_braces_has_its_whole_number():
+    check_rewards(0, "5", [r"\boxed 5.5", r"\boxed 5,000", r"\boxed 5/2"])
+    check_rewards(1, "5", [r"\boxed 5.", r"\boxed 5, as claimed"])
+
+
+@pytest.mark.parametrize(("value", "expected"), [(0.1 + 0.2, "0.3"), (1 / 3, str(1 / 3))])
+def test_a_float_loses_only_its_rounding_error(value, expected):
+    problem = MathEnvironment("unused")._parse_row({"question": "?", "answer": value})
+    assert problem.reference["answer"] == expected
+
+
+@pytest.mark.parametrize(
+    ("answer", "is_reproducible"),
+    [("\U00011f53", False), ("\U0001ccf3", False), ("\u0663", True), ("3 \u2705", True)],
+)
+def test_a_character_that_some_python_lacks_convicts_nobody(answer, is_reproducible):
+    environment = MathEnvironment("unused", use_math_verify=False)
+    problem = environment._parse_row({"question": "1 + 2?", "answer": 3})
+    score = environment.score_completion(problem, f"#### {answer}")
+    assert score.is_reproducible == is_reproducible
+
+
+@pytest.mark.parametrize(
+    ("reference", "completion", "expected"),
+    [
+        ("5", r"\boxed{5}", Score(1.0)),
+        ("5", "#### 6", Score(0.0)),
+        ("5", r"\boxed 5.5", Score(0.0, is_reproducible=False)),
+        ("proof", r"\boxed{proof}", Score(0.0, is_reproducible=False)),
+        ("(1)(4)", "#### (4)", Score(0.0, is_reproducible=False)),
+    ],
+)
+def test_a_problem_of_0_7_0_binds_only_the_scores_that_stayed(reference, completion, expected):
+    problem = Problem("?", {"rules_version": 5, "answer": reference})
+    assert MathEnvironment("unused").score_completion(problem, completion) == expected
+
+
+def test_a_problem_of_0_7_0_keeps_the_notation_of_its_reference():
+    problem = Problem("Write 0.125 as a fraction.", {"rules_version": 5, "answer": r"\frac{1}{8}"})
+    assert MathEnvironment("unused").score_completion(problem, "#### 0.125").value == 0
