@@ -11,6 +11,8 @@ Three of the tester's leads gave wrong rewards too, and are fixed: a permuted li
 
 **Search.** One reference of each shape in DeepScaleR, Omni-MATH, MATH, OlympiadBench, College Math, Minerva and Gaokao was mutated in five ways. The other mutants that scored 1 were equal values, or changed a name, a quantifier's letter, the words after "Yes", or the decimal after `\approx`, which the contract does not read.
 
+**Benchmark.** The label of `qwen:4224` came from Math-Verify, which has this bug too: it took `a + b` for `(a + b) / gcd(a, b)`. It is now labelled wrong. The punctuation of a piecewise definition no longer matters, which removes two errors.
+
 **Cost.** `VI` no longer answers the product `IV`. The rules' version is 6. Versions 5 and 6 agree on plain numbers, so those scores still bind in an upgraded run, and its verifiers keep those scoring cases.
 
 **Tests.** tests/unit/environments/test_math_notations.py.

@@ -33,6 +33,11 @@ NOTATIONS = [
     ("I, IV", ["IV, I"], ["I, VI"]),
     (r"\vec{a} \times \vec{b}", [r"\vec{a}\times\vec{b}"], [r"\vec{b} \times \vec{a}"]),
     (r"\lambda+\gamma", [r"\gamma+\lambda"], [r"\gamma\lambda"]),
+    (
+        r"\begin{cases} 2x, & x < 3, \\ 0, & x \geq 3. \end{cases}",
+        [r"\begin{cases} 2x & \text{if } x < 3 \\[9px] 0 & \text{if } x \ge 3 \end{cases}"],
+        [r"\begin{cases} 0 & \text{if } x < 3 \\ 2x & \text{if } x \ge 3 \end{cases}"],
+    ),
     (r"\ln 2", [r"\log_e 2"], [r"\log_e 3"]),
 ]
 

@@ -34,6 +34,7 @@ _DOTTED_PERIOD = re.compile(r"\\dot\{(\d)\}(\d*)\\dot\{(\d)\}")
 _ELIDED_PERIOD = re.compile(r"(\.\d{0,6}?)(\d{1,6}?)\2{2,} ?(?:\.\.\.|…|\\[lc]?dots)")
 _SUBSCRIPT_DIGITS = re.compile("[₀-₉]+")
 _VULGAR_FRACTION = re.compile("(?<=\\d) ?[¼-¾⅐-⅞]|[¼-¾⅐-⅞]")
+_CASE_PUNCTUATION = re.compile(r"[,.;] ?(?=&|\\\\|$)|(?<=&) ?(?:if|for|when)\b")
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
@@ -41,7 +42,7 @@ _REWRITES = [
         (r"(?:</\w+>|<\|\w+\|>|(?<=\.) I hope it is correct)[\s.]*$", ""),
         (r"^\s*(?:\\?#){4}|`|[\u2705\u2713\u2714\ufe0f]+[\s*]*$", " "),
         # A matrix row's extra spacing.
-        (r"(?<=\\\\)\[-?[\d.]+ ?(?:pt|e[mx]|[cm]m)\]", " "),
+        (r"(?<=\\\\)\[-?[\d.]+ ?(?:p[tx]|e[mx]|[cm]m)\]", " "),
         (r"\{,\}|,\\! *|\u066c", ","),
         (r"(?<!\\)\\(?:[,;: ]|q?quad)|(?<=[\s\d}/])~", " "),
         (r"\\(?:left|right|displaystyle|[bB]igg?[lr]?)(?![a-z])|(?<!\\)\\[!()\[\]]", ""),
@@ -63,6 +64,11 @@ _REWRITES = [
         (r"(?<![\\a-zA-Z])pi\b|(?<![\u0370-\u03ff])π(?![\u0370-\u03ff])", r"\\pi "),
         (r"\s+", " "),
         (r"^ ?\{(?!.*\\(?:over|choose)\b)((?:[^{}|:,]|\{[^{}]*\})+)\} ?$", r"\1"),
+        # The punctuation of a piecewise definition.
+        (
+            r"(?<=\\begin\{cases\}).*(?=\\end\{cases\})",
+            lambda match: _CASE_PUNCTUATION.sub("", match[0]),
+        ),
         (r"\bOR\b", "or"),
         (r"\b(sq|cu)\. ?", r"\1 "),
         (r"(?<=\d) \( ?([a-z]{3}[a-z ]*)\)$", r" \1"),

@@ -19,7 +19,7 @@ from rollex.environments.python_problems.contract import (
 from rollex.environments.python_problems.extraction import extract_code, extract_script
 from rollex.environments.python_problems.layouts import is_script_row, list_solutions, parse_row
 from rollex.environments.python_problems.reference import CaseReference, Reference, decode_reference
-from rollex.environments.python_problems.rows import RULES_VERSION, parse_script_row
+from rollex.environments.python_problems.rows import RULES_VERSION
 from rollex.environments.python_problems.statements import find_checker_phrase
 from rollex.environments.python_problems.syntax import parse_module
 from rollex.environments.row_files import iterate_rows
@@ -46,6 +46,7 @@ def _create_stubs(names):
     return {{name: Stub() for name in names}}
 globals().update(_create_stubs({names!r}))
 """
+_CHECKER_FIELDS = ("checker", "generated_checker", "special_judge", "interactor")
 
 
 class PythonEnvironment:
@@ -122,26 +123,25 @@ class PythonEnvironment:
         program = reference.build_program(code)
         return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
 
-    def _parse_row(self, row: Row) -> Problem:
-        problem = parse_row(row, self._max_test_count)
+    def _parse_row(self, row: Row, rules_version: int = RULES_VERSION) -> Problem:
+        problem = parse_row(row, self._max_test_count, rules_version)
         if not self._checks_solutions:
             problem.reference.pop("has_solution", None)
         return problem
 
     def _iterate_stored_forms(self, row: Row) -> Iterator[Problem]:
         """Yield the problem that each release stores for `row`."""
-        with contextlib.suppress(ValueError, UnsolvableRowError):
-            yield self._parse_row(row)
-        for rules_version in range(1, RULES_VERSION) if is_script_row(row) else ():
-            with contextlib.suppress(ValueError):
-                yield parse_script_row(row, rules_version)
+        # Other layouts than MBPP's and HumanEval's load since version 3.
+        for rules_version in range(RULES_VERSION, 0 if is_script_row(row) else 2, -1):
+            with contextlib.suppress(ValueError, UnsolvableRowError):
+                yield self._parse_row(row, rules_version)
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = decode_reference(problem.reference)
         if defect := (
             self._find_static_defect(reference)
             if isinstance(reference, Reference)
-            else self._find_case_defect(problem.prompt, reference)
+            else self._find_case_defect(row, problem.prompt, reference)
         ):
             return defect
         if not self._checks_solutions:
@@ -160,10 +160,14 @@ class PythonEnvironment:
             return "a stub program passes the tests; check that they run and assert its results"
         return None
 
-    def _find_case_defect(self, prompt: str, reference: CaseReference) -> str | None:
+    def _find_case_defect(self, row: Row, prompt: str, reference: CaseReference) -> str | None:
         if has_conflicting_cases(reference, self._float_tolerance):
             return "two cases have the same input and different expected outputs"
-        if not self._keeps_multiple_outputs and (phrase := find_checker_phrase(prompt)):
+        if self._keeps_multiple_outputs:
+            return None
+        if name := next(filter(row.get, _CHECKER_FIELDS), None):
+            return f"the row has a {name}; keep_multiple_outputs=true loads it without that"
+        if phrase := find_checker_phrase(prompt):
             return (
                 f"the prompt says {phrase!r:.80}, so a correct output may differ from the "
                 "expected one; keep_multiple_outputs=true loads such rows"

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from rollex.environments.extra_fields import join_data_fields
 from rollex.environments.problem_files import (
     Row,
     UnsolvableRowError,
@@ -18,8 +19,13 @@ from rollex.environments.problem_files import (
 from rollex.environments.python_problems.extraction import extract_script
 from rollex.environments.python_problems.names import CLASS_SETTER_NAME
 from rollex.environments.python_problems.reference import CaseReference, Reference
-from rollex.environments.python_problems.row_tests import Case, RowTests
-from rollex.environments.python_problems.rows import get_solution, parse_script_row
+from rollex.environments.python_problems.row_tests import Case, RowTests, list_test_fields
+from rollex.environments.python_problems.rows import (
+    DETAIL_FIELDS,
+    RULES_VERSION,
+    get_solution,
+    parse_script_row,
+)
 from rollex.environments.python_problems.source_tests import find_entry_point, read_source_tests
 from rollex.environments.python_problems.statements import allows_any_case, find_allowed_errors
 from rollex.environments.python_problems.syntax import has_bare_return, list_statements
@@ -40,20 +46,34 @@ _NODE_ANNOTATION = re.compile(r"(?:[:\[]|->) ?'?(?:List|Tree)Node\b")
 _TRUNCATED_LENGTHS = (258, 259, 514, 515)
 
 
-def parse_row(row: Row, max_test_count: int | None = None) -> Problem:
+def parse_row(
+    row: Row, max_test_count: int | None = None, rules_version: int = RULES_VERSION
+) -> Problem:
+    """Return the problem that the release with `rules_version` stores for `row`."""
     if is_script_row(row):
-        return parse_script_row(row)
-    tests, solutions = RowTests(row), list_solutions(row)
-    field, value = find_field(row, *_PROMPT_FIELDS)
+        return parse_script_row(row, rules_version)
+    test_fields = list_test_fields(row, includes_other_fields=rules_version >= 4)
+    prompt_fields: tuple[str, ...] = _PROMPT_FIELDS
+    if rules_version >= 4 and row.get("entry_point") and row.get("test"):
+        # In LeetCodeDataset, `input_output` repeats `test` as text, and `prompt` has imports.
+        test_fields = [name for name in test_fields if name != "input_output"]
+        prompt_fields = ("query", "problem_description", *_PROMPT_FIELDS[1:])
+    tests, solutions = RowTests(row, test_fields), list_solutions(row)
+    field, value = find_field(row, *prompt_fields)
     text = read_conversation(value) if isinstance(value, list) else get_text(row, field).strip()
     statement = (
         "\n".join(str(each.get("content")) for each in value) if isinstance(value, list) else text
     )
+    bare_text, can_extend = text, not isinstance(value, list)
+    if rules_version >= 4:
+        statement = join_data_fields(row, statement, DETAIL_FIELDS, can_extend=can_extend)
+        text = statement if can_extend else text
     starter_code = _get_starter_code(row)
     reference: Reference | CaseReference
     if (tests.cases and tests.sources) or (tests.has_call_cases and tests.has_stdin_cases):
         raise ValueError(
-            "the row mixes tests of standard input, calls or source; expected one kind"
+            "the row mixes tests of standard input, calls or source in "
+            f"{', '.join(test_fields)}; expected one kind"
         )
     if tests.cases:
         if "class Solution" in starter_code and not (tests.function_name or tests.has_call_cases):
@@ -63,9 +83,9 @@ def parse_row(row: Row, max_test_count: int | None = None) -> Problem:
     elif tests.sources:
         source = normalize_line_breaks("\n".join(tests.sources))
         solution = "".join(solutions[:1])
-        if entry_point := find_entry_point(text, source):
-            fields = {"prompt": text, "entry_point": entry_point, "test": source}
-            return parse_script_row(fields | {"canonical_solution": solution})
+        if entry_point := find_entry_point(bare_text, source):
+            fields = {"prompt": bare_text, "entry_point": entry_point, "test": source}
+            return parse_script_row(fields | {"canonical_solution": solution}, rules_version)
         if row.get("entry_point"):
             source += f"\ncheck({row['entry_point']})"
         reference = read_source_tests(source, solution)

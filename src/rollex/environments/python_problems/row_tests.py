@@ -5,9 +5,10 @@ import json
 import pickletools
 import re
 import zlib
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from rollex.environments.problem_files import Row
+from rollex.environments.problem_files import Row, UnsolvableRowError
 
 # A row's tests are those of all these fields.
 TEST_FIELDS = (
@@ -15,6 +16,15 @@ TEST_FIELDS = (
     *("public_tests", "private_tests", "generated_tests"),
     *("public_test_cases", "private_test_cases"),
 )
+# Since rules version 4, so are those of these, and no test of a row goes unused in silence.
+_OTHER_TEST_FIELD = re.compile(
+    r"""(?x) (?! (?:n|num|has|is|use|pass\w*|fail\w*|max|min)_ | (?:challenge_)?test_list$ )
+    (?:[a-z0-9]+_)* (?: (?:unit|py|doc)?tests?(?:_?(?:cases?|list|code|suite|script))?
+        | assert(?:ion)?s? | (?<=_)cases | io ) (?:_(?:plus|extra|hidden|private|public|\d))?
+    | cases | examples | verification_info"""
+)
+# EvalPlus computes their results with the solution, after conversions that the row does not state.
+_INPUT_FIELD = re.compile(r"(?:base|plus|tests?|extra|hidden)_inputs?")
 _SOURCE_FIELDS = ("functional", "pytest", "assert_case")
 _MAX_DEPTH = 8
 _MAX_UNPACKED_BYTES = 2**30
@@ -33,13 +43,14 @@ class Case(NamedTuple):
 class RowTests:
     """The `cases` and the `sources` of tests that a row has."""
 
-    def __init__(self, row: Row) -> None:
+    def __init__(self, row: Row, names: Sequence[str]) -> None:
         self.cases: list[Case] = []
         self.sources: list[str] = []
         self.function_name = ""
         self.has_call_cases = self.has_stdin_cases = False
         fields = _merge_reward_model(row)
-        names = [name for name in TEST_FIELDS if fields.get(name) is not None]
+        if "inputs" in names:
+            fields["inputs"] = {name: fields[name] for name in ("inputs", "outputs")}
         if not names:
             raise ValueError(
                 f"the row has no test_list or entry_point, nor any of "
@@ -113,12 +124,33 @@ class RowTests:
         self.function_name = name.strip() if name else self.function_name
 
 
+def list_test_fields(row: Row, *, includes_other_fields: bool) -> list[str]:
+    """Return the names of the fields with tests, apart from MBPP's `test_list`."""
+    fields = _merge_reward_model(row)
+    names = [name for name in TEST_FIELDS if fields.get(name) is not None]
+    for name, value in fields.items() if includes_other_fields else ():
+        if not value or not isinstance(value, str | list | dict) or name in names:
+            continue
+        if _INPUT_FIELD.fullmatch(name):
+            raise UnsolvableRowError(
+                f"{name} has inputs without their results; use a file whose `test` has both, "
+                "as those of EvalPlus on the Hugging Face Hub do"
+            )
+        is_table = name == "inputs" and isinstance(fields.get("outputs"), list)
+        # Examples that are text belong to the prompt.
+        is_prose = name == "examples" and isinstance(value, str)
+        if is_table or (_OTHER_TEST_FIELD.fullmatch(name.lower()) and not is_prose):
+            names.append(name)
+    return names
+
+
 def has_test_fields(row: Row) -> bool:
     """Whether `row` is a code problem. verl's math rows have a `ground_truth` too."""
     fields = _merge_reward_model(row)
     ground_truth = str(fields.pop("ground_truth", ""))
     has_cases = re.search(r"(?:inputs?|functional|pytest)\\*[\"']|\bassert\b", ground_truth)
-    has_field = any(fields.get(name) is not None for name in ("test_list", *TEST_FIELDS))
+    names = ("test_list", "plus_input", "official_tests", "verification_info", *TEST_FIELDS)
+    has_field = any(fields.get(name) is not None for name in names)
     return has_field or bool(has_cases or _PACKED.fullmatch(ground_truth))
 
 

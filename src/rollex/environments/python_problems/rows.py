@@ -5,11 +5,14 @@ import builtins
 import contextlib
 import re
 import sys
+from collections.abc import Sequence
 
 import msgspec
 
+from rollex.environments.extra_fields import join_data_fields
 from rollex.environments.problem_files import (
     Row,
+    UnsolvableRowError,
     find_field,
     get_text,
     normalize_line_breaks,
@@ -21,30 +24,66 @@ from rollex.environments.python_problems.names import (
     share_setup,
 )
 from rollex.environments.python_problems.reference import Reference, hoist_future_imports
+from rollex.environments.python_problems.row_tests import RowTests, list_test_fields
 from rollex.environments.python_problems.syntax import (
     Definition,
     list_free_names,
+    list_names,
     list_statements,
     parse_module,
 )
 from rollex.protocol.run import Problem
 
-# Version 1 is that of 0.5.0 and earlier, and 2 that of 0.6.0.
-RULES_VERSION = 3
+# Version 1 is that of 0.5.0 and earlier, 2 that of 0.6.0, and 3 that of 0.7.0.
+RULES_VERSION = 4
+# The parts of a problem's statement that some data sets store separately.
+DETAIL_FIELDS = (
+    *(
+        f"{side}_{part}"
+        for part in ("format", "spec", "description")
+        for side in ("input", "output")
+    ),
+    *("input_specification", "output_specification", "examples", "note", "notes"),
+)
 _NUMPY_IMPORTS = {"numpy": "numpy", "np": "numpy as np"}
 
 
 def parse_script_row(row: Row, rules_version: int = RULES_VERSION) -> Problem:
     """Return the problem that the release with `rules_version` stores for `row`."""
     is_mbpp = find_field(row, "test_list", "entry_point")[0] == "test_list"
-    prompt, reference = (
-        _parse_mbpp_row(row, rules_version) if is_mbpp else parse_human_eval_row(row)
-    )
+    other_tests = _read_other_tests(row, is_mbpp=is_mbpp) if rules_version >= 4 else []
+    if is_mbpp:
+        prompt, reference = _parse_mbpp_row(row, other_tests, rules_version)
+    else:
+        prompt, reference = parse_human_eval_row(row, other_tests)
     reference.has_solution = rules_version >= 3 and bool(get_solution(row))
     return Problem(prompt, msgspec.to_builtins(reference))
 
 
-def parse_human_eval_row(row: Row) -> tuple[str, Reference]:
+def _add_check_call(field_name: str, source: str, entry_point: object) -> str:
+    """Call the function `check` if `source` only defines it."""
+    module = parse_source(field_name, source := normalize_line_breaks(source))
+    is_uncalled = "check" in list_definitions(module) - list_names([module])
+    return f"{source}\ncheck({entry_point})" if is_uncalled and entry_point else source
+
+
+def _read_other_tests(row: Row, *, is_mbpp: bool) -> list[str]:
+    """Return the tests beside those of the row's form, such as the `test` of MBPP+."""
+    sources: list[str] = []
+    for name in list_test_fields(row, includes_other_fields=True):
+        if is_mbpp or name != "test":
+            if (tests := RowTests(row, [name])).cases:
+                raise UnsolvableRowError(
+                    f"{name} has inputs and outputs, and the row's other tests are source; "
+                    "expected one kind"
+                )
+            sources += (
+                _add_check_call(name, each, row.get("entry_point")) for each in tests.sources
+            )
+    return sources
+
+
+def parse_human_eval_row(row: Row, other_tests: Sequence[str] = ()) -> tuple[str, Reference]:
     prompt, name = get_text(row, "prompt").rstrip() + "\n", get_text(row, "entry_point").strip()
     if name not in list_definitions(parse_source("prompt", prompt)):
         raise ValueError(f"prompt does not define the entry_point {name!r}")
@@ -53,19 +92,23 @@ def parse_human_eval_row(row: Row) -> tuple[str, Reference]:
         raise ValueError("test does not define check(candidate)")
     # Tests may call the prompt's helper functions, and must get them unmodified.
     tests = f"_candidate = {name}\n{prompt}\n{name} = _candidate\n{test}\ncheck({name})\n"
+    tests += "".join(f"{source}\n" for source in other_tests)
     return prompt, Reference(prompt, hoist_future_imports(tests), [name])
 
 
-def _parse_mbpp_row(row: Row, rules_version: int) -> tuple[str, Reference]:
+def _parse_mbpp_row(row: Row, other_tests: list[str], rules_version: int) -> tuple[str, Reference]:
     assertions = _get_sources(row, "test_list")
     if not assertions:
         raise ValueError("test_list is empty")
     setup = _get_sources(row, "test_imports") + _get_sources(row, "test_setup_code")
-    checks = [*assertions, *_get_sources(row, "challenge_test_list")]
+    checks = [*assertions, *_get_sources(row, "challenge_test_list"), *other_tests]
     reference = bind_tests(setup, checks, str(row.get("code")), rules_version)
+    text = get_text(row, "text", "prompt").strip()
+    if rules_version >= 4:
+        text = join_data_fields(row, text, DETAIL_FIELDS, can_extend=True)
     # The task's text does not name the function, so the prompt shows one test.
     prompt = (
-        f"{get_text(row, 'text', 'prompt').strip()}\nYour code should pass this test:\n"
+        f"{text}\nYour code should pass this test:\n"
         f"{assertions[0]}\nAnswer with one Python code block."
     )
     return prompt, reference
