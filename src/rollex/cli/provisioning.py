@@ -1,8 +1,10 @@
 """The commands that write configuration and credentials."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import shlex
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -19,11 +21,15 @@ from rollex.cli.options import (
 )
 from rollex.protocol.cells import MAX_CELL_COUNT
 
+if TYPE_CHECKING:
+    from rollex.cluster.provisioning.changes import FleetChange
+
 _EDITS_NOTICE = (
     "A copy replaces the host's rollex.toml. If that was edited on the host, as for [run], make "
     "the same edits in its directory here first."
 )
 _HOST_CREDENTIALS_PATH = "/etc/rollex/credentials"
+_STANDBY_ROLE_NAME = "standby verifier"
 
 CertificatesOption = Annotated[
     Path | None,
@@ -84,10 +90,11 @@ def init_cluster(
         print(f"Wrote {directory}. Start it with: rollex up --data-dir {directory}")
         return
     topology = provisioning.Topology(hosts_by_role, cells)
-    provisioning.create_distributed_cluster(directory, topology, overrides, certificate_directory)
+    provisioning.create_distributed_cluster(
+        directory, topology, overrides, certificate_directory, has_standbys=has_standbys
+    )
     print(f"Wrote {directory}. Keep it private: it has every key of the cluster.")
-    path = directory / CONFIG_FILE_NAME
-    _complete_hosts(path, topology.get_roles_by_host(), range(cells) if has_standbys else [])
+    _print_new_hosts(directory / CONFIG_FILE_NAME, topology.get_roles_by_host())
 
 
 def add_cell(
@@ -110,8 +117,22 @@ def add_cell(
     topology = provisioning.Topology(
         {Role.LEDGER: ledger, Role.GATEWAY: gateway, Role.VERIFIER: verifier}
     )
-    index = provisioning.add_cell(path, topology, gateway_url or [], certificate_directory)
-    _complete_hosts(path, topology.get_roles_by_host(), [index] if has_standbys else [])
+    with _change_fleet(
+        path,
+        ["cell", "add"],
+        ledger=ledger,
+        gateway=gateway,
+        verifier=verifier,
+        gateway_url=gateway_url,
+        no_standbys=not has_standbys,
+        certificates=certificate_directory,
+    ) as change:
+        index = provisioning.add_cell(
+            path, topology, gateway_url or [], certificate_directory, is_resumed=change.is_resumed
+        )
+        if has_standbys:
+            provisioning.add_standby_voters(path, index)
+        _print_new_hosts(path, topology.get_roles_by_host())
     print(
         "Start their roles. Then copy every other host's rollex.toml as well, and restart the "
         f"learner and the dashboard. From then on, cell {index} gets new accounts."
@@ -150,9 +171,20 @@ def add_host(
     }
     roles = [role for role, is_given in flags.items() if is_given]
     path = locate_config(config_path)
-    directory = write_host_directory(
-        path, host, roles, certificate_directory, cell_index, is_standby=is_standby
-    )
+    with _change_fleet(
+        path,
+        ["host", "add", host],
+        gateway=is_gateway,
+        verifier=is_verifier,
+        standby=is_standby,
+        learner=is_learner,
+        dashboard=is_dashboard,
+        cell=cell_index,
+        certificates=certificate_directory,
+    ):
+        directory = write_host_directory(
+            path, host, roles, certificate_directory, cell_index, is_standby=is_standby
+        )
     print(f"Copy {directory} to /etc/rollex on {host}.")
     print(_EDITS_NOTICE)
 
@@ -163,7 +195,9 @@ def prepare_root(
     """Create a new signing key and CA, which the next rotation puts in use. Invites stay valid."""
     from rollex.cluster.provisioning import rotation
 
-    hosts = rotation.prepare_root(locate_config(config_path), certificate_directory)
+    path, words = locate_config(config_path), ["credentials", "prepare-root"]
+    with _change_fleet(path, words, certificates=certificate_directory) as change:
+        hosts = rotation.prepare_root(path, certificate_directory, change)
     _print_hosts(hosts, _HOST_CREDENTIALS_PATH)
     print("Give the new ca-certificate.pem to relays, Prometheus and browsers as well.")
     print("Once every host has the new credentials, run `rollex credentials rotate`.")
@@ -175,7 +209,9 @@ def rotate_credentials(
     """Create new secrets, a new manifest key and new certificates. The old ones stay valid."""
     from rollex.cluster.provisioning import rotation
 
-    hosts = rotation.rotate_credentials(locate_config(config_path), certificate_directory)
+    path, words = locate_config(config_path), ["credentials", "rotate"]
+    with _change_fleet(path, words, certificates=certificate_directory) as change:
+        hosts = rotation.rotate_credentials(path, certificate_directory, change)
     _print_hosts(hosts, _HOST_CREDENTIALS_PATH)
     print("Once every host has the new credentials, run `rollex credentials retire`.")
 
@@ -184,7 +220,10 @@ def retire_credentials(config_path: ConfigOption = None) -> None:
     """Invalidate the secrets and manifest keys from before the last rotation."""
     from rollex.cluster.provisioning import rotation
 
-    _print_hosts(rotation.retire_credentials(locate_config(config_path)), _HOST_CREDENTIALS_PATH)
+    path = locate_config(config_path)
+    with _change_fleet(path, ["credentials", "retire"]):
+        hosts = rotation.retire_credentials(path)
+    _print_hosts(hosts, _HOST_CREDENTIALS_PATH)
     print("A ledger node refuses the old secrets once it has the new credentials.")
 
 
@@ -199,21 +238,19 @@ def replace_ledger_node(
     from rollex.cluster.provisioning.directories import list_host_directories, replace_ledger_host
     from rollex.cluster.provisioning.voters import list_voters
 
-    path = locate_config(config_path)
-    config = load_command_config(path)
-    cell_index = choose_cell(config, cell_index)
-
-    def list_voter_hosts() -> set[str]:
-        return {voter.host for voter in list_voters(list_host_directories(path), cell_index)}
-
-    previous_hosts = list_voter_hosts()
-    directory = replace_ledger_host(path, index, host, certificate_directory, cell_index)
+    path, words = locate_config(config_path), ["ledger", "replace", str(index), host]
+    cell_index = choose_cell(load_command_config(path), cell_index)
+    with _change_fleet(path, words, cell=cell_index, certificates=certificate_directory) as change:
+        previous_cells = load_command_config(path).list_cells()
+        directory = replace_ledger_host(path, index, host, certificate_directory, cell_index)
+        cells, directories = load_command_config(path).list_cells(), list_host_directories(path)
+        voter_hosts = {v.host for i in range(len(cells)) for v in list_voters(directories, i)}
     print(f"Copy {directory} to /etc/rollex on {host} and start `rollex ledger` there.")
-    if host in list_voter_hosts():
+    if host in voter_hosts:
         print("Start `rollex verifier` there as well.")
-    for removed_host in previous_hosts - list_voter_hosts():
+    for removed_host in change.list_initial_voter_hosts() - voter_hosts:
         print(f"Run `rollex verifier retire {removed_host}`, which was a standby verifier.")
-    if load_command_config(path).list_cells() != config.list_cells():
+    if change.is_resumed or cells != previous_cells:
         print(
             f"The node's address has changed. Copy every other host's rollex.toml from "
             f"{directory.parent} as well. Its roles follow within seconds, without a restart."
@@ -221,23 +258,35 @@ def replace_ledger_node(
     print(_EDITS_NOTICE)
 
 
-def _complete_hosts(
-    config_path: Path, roles_by_host: Mapping[str, Sequence[str]], standby_cells: Iterable[int]
-) -> None:
-    """Add standby voters to the cells with the indexes `standby_cells`, and print the hosts."""
-    from rollex.cluster.provisioning.directories import add_standby_voters, get_host_directory
+def _change_fleet(
+    config_path: Path, words: list[str], **flags: object
+) -> "AbstractContextManager[FleetChange]":
+    """`words` and `flags` identify the command, and tell the operator how to repeat it."""
+    from rollex.cluster.provisioning.changes import change_fleet
 
-    standbys = [host for index in standby_cells for host in add_standby_voters(config_path, index)]
-    _print_hosts(
-        {
-            get_host_directory(config_path, host): [
-                *roles,
-                *["standby verifier"] * (host in standbys),
-            ]
-            for host, roles in roles_by_host.items()
-        }
-    )
-    if standbys:
+    arguments = ["rollex", *words]
+    for name, values in flags.items():
+        flag = f"--{name.replace('_', '-')}"
+        for value in values if isinstance(values, list) else [values]:
+            if isinstance(value, bool):
+                arguments += [flag] * value
+            elif value is not None:
+                arguments.append(f"{flag}={value.resolve() if isinstance(value, Path) else value}")
+    return change_fleet(config_path, shlex.join(arguments))
+
+
+def _print_new_hosts(config_path: Path, roles_by_host: Mapping[str, Sequence[str]]) -> None:
+    from rollex.cluster.config.credentials import read_voter
+    from rollex.cluster.provisioning.directories import get_host_directory
+
+    roles_by_directory = {}
+    for host, roles in roles_by_host.items():
+        directory = get_host_directory(config_path, host)
+        voter = read_voter(directory / "credentials")
+        is_standby = voter is not None and voter.is_standby
+        roles_by_directory[directory] = [*roles, *[_STANDBY_ROLE_NAME] * is_standby]
+    _print_hosts(roles_by_directory)
+    if any(_STANDBY_ROLE_NAME in roles for roles in roles_by_directory.values()):
         print("Start `rollex verifier` on the standbys too: three hosts outvote a faulty one.")
 
 

@@ -39,6 +39,7 @@ def retire_voter(
     host: _HostArgument, cell_index: CellOption = None, config_path: ConfigOption = None
 ) -> None:
     """Stop counting a verifier host as a voter, and delete its verifier's credential here."""
+    from rollex.cluster.provisioning.changes import change_fleet, find_unfinished_command
     from rollex.cluster.provisioning.directories import list_host_directories, remove_verifier_role
     from rollex.cluster.provisioning.voters import list_voters
     from rollex.protocol.commands import RetireVoter
@@ -51,11 +52,17 @@ def retire_voter(
         if cell_index in (None, index) and host in [v.host for v in list_voters(directories, index)]
     ]
     cell_index = next(iter(own_cell_indexes), cell_index)
-    if not (_submit_command(config, RetireVoter(host), cell_index) or own_cell_indexes):
+    command = f"rollex verifier retire {host}"
+    has_directory = bool(own_cell_indexes) or (
+        bool(directories) and find_unfinished_command(path) == command
+    )
+    if not (_submit_command(config, RetireVoter(host), cell_index) or has_directory):
         raise _create_unknown_host_error(host)
     print(f"Verifier host {host} is retired. Stop its verifier.")
-    if own_cell_indexes:
-        if directory := remove_verifier_role(path, host):
+    if has_directory:
+        with change_fleet(path, command):
+            directory = remove_verifier_role(path, host)
+        if directory:
             print(f"Copy {directory} to /etc/rollex on {host}, deleting the files that it lacks.")
         print("Its secret can read samples and references until you rotate the credentials.")
 

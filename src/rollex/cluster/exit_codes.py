@@ -1,6 +1,7 @@
 """The exit codes of `rollex`, which tell a supervisor whether a restart can help."""
 
 import contextlib
+import errno
 import os
 import sys
 from collections.abc import Iterator
@@ -36,9 +37,15 @@ _EXIT_CODES_BY_REASON = {
     Reason.FORBIDDEN: ExitCode.INVALID_CONFIGURATION,
     Reason.CONFLICT: ExitCode.INVALID_CONFIGURATION,
 }
+# These say nothing about a file's content, and may end without the operator.
+_TRANSIENT_ERROR_NUMBERS = {errno.EIO, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ESTALE}
 
 
 def get_exit_code(error: RollexError) -> ExitCode:
+    cause = error.__cause__
+    # The `errno` of a subclass such as `SSLError` has another meaning.
+    if type(cause) is OSError and cause.errno in _TRANSIENT_ERROR_NUMBERS:
+        return ExitCode.FAILURE
     if isinstance(error, UpgradeRequiredError):
         return ExitCode.REFUSED
     if isinstance(error, ConfigError | PluginError) and not isinstance(error, PluginProcessError):

@@ -273,3 +273,38 @@ def test_a_new_learner_host_is_refused_if_the_settings_are_ambiguous(tmp_path):
     assert not (tmp_path / "hosts/third").exists()
     write_host_directory(path, "third", [Role.VERIFIER], None)
     assert load_config(write_host_directory(path, "second", [Role.LEARNER], None)).run.max_lag == 3
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("a.example", "A.Example."),
+        ("fd00::1", "FD00:0:0:0:0:0:0:1"),
+        ("10.0.0.1", "::ffff:10.0.0.1"),
+        ("10.0.0.8", "0xa.010"),
+        ("localhost", "127.0.0.1"),
+        ("::1", "127.0.0.1"),
+    ],
+)
+def test_two_spellings_of_a_host_are_not_two_machines(tmp_path, first, second):
+    for role in (Role.LEDGER, Role.VERIFIER):
+        with pytest.raises(ConfigError, match="one host is listed twice"):
+            Topology(HOSTS | {role: [first, "b", second]})
+    hosts = HOSTS | {Role.LEDGER: [first, "b", "c"], Role.VERIFIER: [first]}
+    create_distributed_cluster(tmp_path, Topology(hosts), {})
+    with pytest.raises(ConfigError, match="one host is listed twice"):
+        replace_ledger_host(tmp_path / "rollex.toml", 2, second, None)
+    with pytest.raises(ConfigError, match="one host is listed twice"):
+        write_host_directory(tmp_path / "rollex.toml", second, [Role.VERIFIER], None)
+    replace_ledger_host(tmp_path / "rollex.toml", 0, second, None)
+
+
+def test_two_ports_of_a_host_are_not_two_machines(tmp_path):
+    addresses = {"ledger.replica_addresses": ["a:7400", "b:7500", "c:7600"]}
+    addresses["ledger.store_addresses"] = ["a:7401", "b:7501", "c:7601"]
+    create_distributed_cluster(tmp_path / "first", Topology(HOSTS), addresses)
+    with pytest.raises(ConfigError, match="one host is listed twice"):
+        replace_ledger_host(tmp_path / "first/rollex.toml", 2, "a", None)
+    addresses["ledger.replica_addresses"][2] = "a:7600"
+    with pytest.raises(ConfigError, match="one host is listed twice"):
+        create_distributed_cluster(tmp_path / "second", Topology(HOSTS), addresses)

@@ -90,3 +90,11 @@ async def test_rotation_gives_the_hosts_of_release_0_6_their_own_credentials(tmp
     assert all(accepted_secrets[host] in list_secrets(tmp_path, host) for host in "vw")
     retire_credentials(tmp_path / "rollex.toml")
     assert all(accepted_secrets[host] not in list_secrets(tmp_path, host) for host in "vw")
+
+
+async def test_ledger_host_without_the_role_cannot_vote(tmp_path):
+    await run_rollex("init", tmp_path, *FLAGS, "--verifier=v")
+    remove_verifier_role(tmp_path / "rollex.toml", "a")
+    for host in "ac":
+        with pytest.raises(ConfigError, match="no verifier or was retired"):
+            load_voter(load_config(tmp_path / "hosts" / host))

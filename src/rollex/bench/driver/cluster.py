@@ -23,11 +23,11 @@ from rollex.bench.workload.loading import WorkloadError
 from rollex.bench.workload.schema import Workload
 from rollex.bench.workload.values import Table
 from rollex.cluster.config.schema import CONFIG_FILE_NAME, LEDGER_NODE_COUNT
+from rollex.cluster.provisioning.changes import HOSTS_DIRECTORY_NAME
 from rollex.cluster.provisioning.directories import (
     DEFAULT_GATEWAY_PORT,
     DEFAULT_REPLICA_PORT,
     DEFAULT_STORE_PORT,
-    HOSTS_DIRECTORY_NAME,
     Topology,
     create_distributed_cluster,
     write_host_directory,

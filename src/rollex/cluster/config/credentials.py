@@ -1,7 +1,6 @@
 """The files of a credentials directory. Running processes follow those that a rotation changes."""
 
 import hmac
-import os
 import ssl
 from codecs import BOM_UTF8
 from collections.abc import Callable
@@ -16,10 +15,11 @@ from nacl.signing import SigningKey
 from rollex.cluster.config.addresses import create_address_resolver
 from rollex.cluster.config.reloading import Reloader
 from rollex.cluster.config.schema import Config, Voter
+from rollex.cluster.files import has_entry
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.protocol.signing import SignedDocument, Signer
-from rollex.storage.disk import Disk
+from rollex.storage.atomic_files import write_atomically
 from rollex.transport.security import DelegatingContext, Security
 
 KEY_BYTES = 32
@@ -64,14 +64,8 @@ class ManifestKey(msgspec.Struct, frozen=True):
 def write_credential(directory: Path, credential: Credential, content: bytes) -> None:
     """Atomically and durably write a file that only its owner can read."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    temporary_path = directory / f"{credential}.partial"
-    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-    with os.fdopen(descriptor, "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(descriptor)
-    temporary_path.replace(directory / credential)
-    Disk().sync_directory(directory)
+    with write_atomically(directory / credential, 0o600) as partial_path:
+        partial_path.write_bytes(content)
 
 
 def write_secrets(directory: Path, credential: Credential, secrets: list[bytes]) -> None:
@@ -111,7 +105,7 @@ def derive_role_secrets(cluster_secrets: list[bytes], role: Role, host: str = ""
 
 
 def read_voter(directory: Path) -> Voter | None:
-    if not (directory / Credential.VOTER).exists():
+    if not has_entry(directory / Credential.VOTER):
         return None
     content = read_credential(directory, Credential.VOTER).removeprefix(BOM_UTF8)
     try:
@@ -125,21 +119,27 @@ def load_voter(config: Config) -> Voter:
     directory = config.credentials_directory
     if voter := read_voter(directory):
         return voter
-    if (directory / Credential.VERIFIER_SECRET).exists():
+    if has_entry(directory / Credential.VERIFIER_SECRET):
         raise ConfigError(
             f"{directory / Credential.VOTER} is missing; credentials from before 0.7.0 need "
             "`rollex credentials rotate`, and then a new copy on this host"
+        )
+    # Only the operator's directory has the key. Any other with the secret is a ledger host's.
+    if config.verifier.voter == Voter() and not has_entry(directory / Credential.SIGNING_KEY):
+        raise ConfigError(
+            f"{directory} has no {Credential.VERIFIER_SECRET}, so this host is no verifier or was "
+            "retired; `rollex host add HOST --verifier` writes it"
         )
     return config.verifier.voter
 
 
 def list_limited_roles(directory: Path) -> list[Role]:
-    return [role for role, name in ROLE_SECRETS.items() if (directory / name).exists()]
+    return [role for role, name in ROLE_SECRETS.items() if has_entry(directory / name)]
 
 
 def read_manifest_key(directory: Path) -> ManifestKey:
     path = directory / Credential.MANIFEST_KEY
-    if not path.exists():
+    if not has_entry(path):
         raise ConfigError(
             f"{path} is missing; credentials from before 0.5.0 need `rollex credentials rotate`"
         )
@@ -262,16 +262,16 @@ def load_certificate(certificate_file: Path, key_file: Path) -> ssl.SSLContext:
 
 def _find_default_role(directory: Path) -> Role:
     roles = (
-        [] if (directory / Credential.CLUSTER_SECRET).exists() else list_limited_roles(directory)
+        [] if has_entry(directory / Credential.CLUSTER_SECRET) else list_limited_roles(directory)
     )
     # A standby verifier does not change what its host's commands may do.
     return min(roles, key=lambda role: role is Role.VERIFIER, default=Role.OPERATOR)
 
 
 def _read_role_secrets(directory: Path, role: Role, host: str) -> list[bytes]:
-    if role in ROLE_SECRETS and (directory / ROLE_SECRETS[role]).exists():
+    if role in ROLE_SECRETS and has_entry(directory / ROLE_SECRETS[role]):
         return read_secrets(directory, ROLE_SECRETS[role])
-    if role in ROLE_SECRETS and not (directory / Credential.CLUSTER_SECRET).exists():
+    if role in ROLE_SECRETS and not has_entry(directory / Credential.CLUSTER_SECRET):
         raise ConfigError(
             f"{directory} has no {ROLE_SECRETS[role]}; `rollex host add HOST --{role}` writes it"
         )

@@ -34,6 +34,11 @@ tls = false
 _sorted_encoder = msgspec.msgpack.Encoder(order="sorted")
 
 
+def parse_new_config(path: Path, values: Mapping[str, Any]) -> Config:
+    """Return what `create_config_file` would, and write nothing."""
+    return parse_config(_TEMPLATE, path.absolute(), values)
+
+
 def create_config_file(path: Path, values: Mapping[str, Any]) -> Config:
     """Write a new file with `values`, which are keyed by dotted names."""
     return write_config_file(path, _TEMPLATE, values)

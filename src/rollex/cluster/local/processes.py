@@ -27,9 +27,11 @@ from rollex.cluster.config.schema import (
 )
 from rollex.cluster.config.writer import update_config_file, write_derived_config
 from rollex.cluster.exit_codes import ExitCode
+from rollex.cluster.files import has_entry
 from rollex.cluster.invites import create_invite
 from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.local.supervisor import ROLLEX_COMMAND, Process, Supervisor, signal_group
+from rollex.cluster.provisioning.changes import describe_creation, find_unfinished_command
 from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, build_replica_options, build_store_marker
@@ -291,7 +293,10 @@ class LocalCluster:
         self, cell_count: int | None, gateway_count: int, overrides: Mapping[str, Any]
     ) -> Config:
         """Store the overrides and the ports. A port is kept if it is free, so invites last."""
-        is_new = not self.config_path.exists()
+        is_new = not has_entry(self.config_path) or (
+            find_unfinished_command(self.config_path) == describe_creation(self.config_path)
+            and load_config(self.config_path).listen_host == LOOPBACK_HOST
+        )
         if is_new:
             create_local_cluster(self.directory, overrides)
         config = load_config(self.config_path, overrides)
@@ -311,7 +316,7 @@ class LocalCluster:
             directory = cell_config.get_node_directory(index) / REPLICA_DIRECTORY_NAME
             check_directory_is_prepared(cell_config, directory, self.directory)
 
-        if not (config.credentials_directory / Credential.MANIFEST_KEY).exists():
+        if not has_entry(config.credentials_directory / Credential.MANIFEST_KEY):
             # The directory is from before 0.5.0.
             replace_manifest_key(config.credentials_directory)
 

@@ -1,8 +1,7 @@
 """Create a cluster's configuration and credentials, for one machine or for named hosts."""
 
-import re
-import shutil
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import contextlib
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -25,15 +24,28 @@ from rollex.cluster.config.schema import (
     CellConfig,
     Config,
     encode_cells,
+    is_loopback,
     load_config,
     read_config_text,
 )
-from rollex.cluster.config.writer import create_config_file, update_config_file, write_config_file
+from rollex.cluster.config.writer import (
+    create_config_file,
+    parse_new_config,
+    update_config_file,
+    write_config_file,
+)
+from rollex.cluster.files import delete_file, delete_tree, has_entry, list_entries, rename_entry
 from rollex.cluster.provisioning.certificates import (
     check_certificate,
     generate_authority,
     issue_certificate,
 )
+from rollex.cluster.provisioning.changes import (
+    HOSTS_DIRECTORY_NAME,
+    PARTIAL_HOSTS_DIRECTORY_NAME,
+    create_fleet,
+)
+from rollex.cluster.provisioning.host_names import check_distinct_hosts, check_host, normalize_host
 from rollex.cluster.provisioning.keys import generate_keys, write_host_keys
 from rollex.cluster.provisioning.learner_settings import (
     mark_unconfirmed_settings,
@@ -51,15 +63,14 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from rollex.transport.addresses import format_address, parse_address
 
-HOSTS_DIRECTORY_NAME = "hosts"
 DEFAULT_REPLICA_PORT = 7400
 DEFAULT_STORE_PORT = 7401
 DEFAULT_GATEWAY_PORT = 7443
 HOST_DATA_DIRECTORY = "/var/lib/rollex"
 # The roles that serve one cell.
 _CELL_ROLES = (Role.LEDGER, Role.GATEWAY, Role.VERIFIER)
-# A host is also the name of its directory, so it must not contain a path separator.
-_HOST_PATTERN = re.compile(r"[A-Za-z0-9:][A-Za-z0-9.:_-]{0,252}")
+_LEDGER_NODES = "the ledger nodes of a cell"
+_VOTERS = "the verifier hosts of a cell"
 
 
 @dataclass(frozen=True)
@@ -83,9 +94,13 @@ class Topology:
                 raise ConfigError(f"--{role} must name a multiple of {self.cell_count} hosts")
         cells = [cell.get_roles_by_host() for cell in self.split_by_cell()]
         for host in self.get_roles_by_host():
-            _check_host(host)
+            check_host(host)
             if sum(host in cell for cell in cells) > 1:
                 raise ConfigError(f"host {host!r} has roles in more than one cell")
+        for cell in self.split_by_cell():
+            check_distinct_hosts(cell.hosts_by_role[Role.LEDGER], (), _LEDGER_NODES)
+            verifier_hosts = dict.fromkeys(cell.hosts_by_role.get(Role.VERIFIER, ()))
+            check_distinct_hosts(verifier_hosts, (), _VOTERS)
 
     def split_by_cell(self) -> "list[Topology]":
         """Divide the ledger, gateway and verifier hosts equally and in order."""
@@ -127,9 +142,14 @@ def create_local_cluster(directory: Path, overrides: Mapping[str, Any] | None = 
     if not DEFAULT_MARKER_DIRECTORY.is_dir():
         # Safe off memory only because `LocalCluster` deletes the markers before it starts.
         values["ledger.marker_directory"] = "markers"
-    config = _create_operator_directory(directory, {**values, **(overrides or {})})
-    generate_authority(config.credentials_directory)
-    issue_certificate(config.credentials_directory, config.credentials_directory, [])
+    values |= overrides or {}
+    data_directory = parse_new_config(directory / CONFIG_FILE_NAME, values).data_directory
+    if not has_entry(directory / CONFIG_FILE_NAME):
+        for path in list_entries(data_directory):
+            if path.name.startswith("ledger-"):
+                raise ConfigError(f"{path} exists; a new cluster needs a data_directory of its own")
+    with _create_operator_directory(directory, values, None) as config:
+        issue_certificate(config.credentials_directory, config.credentials_directory, [])
     return config
 
 
@@ -138,6 +158,8 @@ def create_distributed_cluster(
     topology: Topology,
     overrides: Mapping[str, Any],
     certificate_directory: Path | None = None,
+    *,
+    has_standbys: bool = False,
 ) -> Config:
     """Write the operator's directory, and in it one directory for each host.
 
@@ -159,17 +181,17 @@ def create_distributed_cluster(
         "ledger.store_addresses": [format_address(h, DEFAULT_STORE_PORT) for h in ledger_hosts],
         "gateway.urls": _list_gateway_urls(host_cell, gateway_port),
     }
-    config = _create_operator_directory(directory, {**values, **overrides})
-    if certificate_directory is None:
-        generate_authority(config.credentials_directory)
-    else:
-        authority = read_credential(certificate_directory, Credential.CA_CERTIFICATE)
-        write_credential(config.credentials_directory, Credential.CA_CERTIFICATE, authority)
-    path = directory / CONFIG_FILE_NAME
-    for cell in remote_cells:
-        add_cell(path, cell, [], certificate_directory)
-    for host, roles in roles_by_host.items():
-        write_host_directory(path, host, roles, certificate_directory, is_cluster_new=True)
+    path, values = directory / CONFIG_FILE_NAME, {**values, **overrides}
+    for cell_config in parse_new_config(path, values).list_cells():
+        hosts = (host for host in _list_ledger_hosts(cell_config) if not is_loopback(host))
+        check_distinct_hosts(hosts, (), _LEDGER_NODES)
+    with _create_operator_directory(directory, values, certificate_directory):
+        for cell in remote_cells:
+            add_cell(path, cell, [], certificate_directory)
+        for host, roles in roles_by_host.items():
+            write_host_directory(path, host, roles, certificate_directory, is_cluster_new=True)
+        for cell_index in range(topology.cell_count) if has_standbys else ():
+            add_standby_voters(path, cell_index)
     return load_config(path)
 
 
@@ -178,10 +200,13 @@ def add_cell(
     topology: Topology,
     gateway_urls: list[str],
     certificate_directory: Path | None,
+    *,
+    is_resumed: bool = False,
 ) -> int:
     """Write the directories of a new cell, list it in every configuration, and return its index.
 
     The cell uses the ports of cell 0. Empty `gateway_urls` stand for those of its gateway hosts.
+    With `is_resumed`, the cell may be listed already.
     """
     config = _load_distributed_config(config_path)
     cell_index, roles_by_host = len(config.list_cells()), topology.get_roles_by_host()
@@ -194,6 +219,8 @@ def add_cell(
         )
     except ValueError as error:
         raise ConfigError(str(error)) from error
+    if is_resumed and cell.replica_addresses == config.list_cells()[-1].replica_addresses:
+        return cell_index - 1
     _change_cell(config_path, cell_index, cell, roles_by_host, certificate_directory)
     return cell_index
 
@@ -215,6 +242,9 @@ def write_host_directory(
     """
     config = _load_distributed_config(config_path)
     cell_index = _choose_host_cell(config_path, config, host, cell_index)
+    if Role.VERIFIER in roles:
+        voters = list_voters(list_host_directories(config_path), cell_index)
+        check_distinct_hosts([host], {voter.host for voter in voters} - {host}, _VOTERS)
     overrides = {"cell_index": cell_index}
     directory = _write_host(
         config_path, host, roles, certificate_directory, overrides, is_cluster_new, is_standby
@@ -239,20 +269,25 @@ def add_standby_voters(config_path: Path, cell_index: int) -> list[str]:
         learner_hosts[:1] + _list_ledger_hosts(config.list_cells()[cell_index])
     )
     missing_count = max(0, FAULT_MASKING_VOTER_COUNT - len(voter_hosts))
-    hosts = [host for host in candidates if host not in voter_hosts][:missing_count]
+    machines = {normalize_host(host): host for host in candidates}
+    for host in voter_hosts:
+        machines.pop(normalize_host(host), None)
+    hosts = [*machines.values()][:missing_count]
     for host in hosts:
         _add_standby_voter(config_path, host)
+    update_voters(list_host_directories(config_path))
     return hosts
 
 
 def remove_verifier_role(config_path: Path, host: str) -> Path | None:
     """Return the host's directory, or None if it had no other role and was therefore deleted."""
     directory = get_host_directory(config_path, host)
-    is_kept = find_host_roles(load_config(config_path), directory) != [Role.VERIFIER]
+    roles = find_host_roles(load_config(config_path), directory)
+    is_kept = has_entry(directory) and roles != [Role.VERIFIER]
     if is_kept:
         delete_voter(directory)
-    else:
-        shutil.rmtree(directory)
+    elif has_entry(directory):
+        _delete_host_directory(directory)
     update_voters(list_host_directories(config_path))
     return directory if is_kept else None
 
@@ -269,8 +304,10 @@ def replace_ledger_host(
     The earlier host loses the ledger's credentials and, if it has no other role, its directory. A
     standby voter moves with the node, unless its host also runs the learner.
     """
-    _check_host(host)
+    check_host(host)
     cell = _load_distributed_config(config_path).list_cells()[cell_index]
+    other_hosts = [h for index, h in enumerate(_list_ledger_hosts(cell)) if index != node_index]
+    check_distinct_hosts([host], other_hosts, _LEDGER_NODES)
     replicas, stores = list(cell.replica_addresses), list(cell.store_addresses)
     for addresses in (replicas, stores):
         addresses[node_index] = _replace_host(addresses[node_index], host)
@@ -285,18 +322,19 @@ def replace_ledger_host(
         if roles := list_limited_roles(directory / "credentials"):
             write_host_keys(config.credentials_directory, directory / "credentials", roles)
         else:
-            shutil.rmtree(directory)
+            _delete_host_directory(directory)
+    update_voters(list_host_directories(config_path))
     return get_host_directory(config_path, host)
 
 
 def get_host_directory(config_path: Path, host: str) -> Path:
-    _check_host(host)
+    check_host(host)
     return config_path.parent / HOSTS_DIRECTORY_NAME / host
 
 
 def list_host_directories(config_path: Path) -> list[Path]:
-    paths = config_path.parent.glob(f"{HOSTS_DIRECTORY_NAME}/*/{CONFIG_FILE_NAME}")
-    return sorted(path.parent for path in paths)
+    paths = list_entries(config_path.parent / HOSTS_DIRECTORY_NAME)
+    return [path for path in paths if has_entry(path / CONFIG_FILE_NAME)]
 
 
 def find_host_roles(
@@ -308,7 +346,7 @@ def find_host_roles(
     if any(host_directory.name in _list_ledger_hosts(cell) for cell in config.list_cells()):
         roles.add(Role.LEDGER)
     # Before 0.5.0, this file marked a gateway, and nothing marked the other roles.
-    if (directory / Credential.SIGNING_KEY).exists():
+    if has_entry(directory / Credential.SIGNING_KEY):
         roles.add(Role.GATEWAY)
     return [role for role in Role if role in roles] or DEFAULT_ROLES
 
@@ -353,7 +391,20 @@ def _add_standby_voter(config_path: Path, host: str) -> None:
         write_voter(directory, is_standby=True, is_required=False)
         roles.append(Role.VERIFIER)
         write_host_keys(config.credentials_directory, directory / "credentials", roles)
-        update_voters(list_host_directories(config_path))
+
+
+def _prepare_partial_directory(host_directory: Path) -> Path:
+    """Return an unused path with the host's name, at which no command looks for a host."""
+    parent = host_directory.parent.with_name(PARTIAL_HOSTS_DIRECTORY_NAME)
+    delete_tree(parent)
+    parent.mkdir()
+    return parent / host_directory.name
+
+
+def _delete_host_directory(directory: Path) -> None:
+    partial_directory = _prepare_partial_directory(directory)
+    rename_entry(directory, partial_directory)
+    delete_tree(partial_directory.parent)
 
 
 def _load_distributed_config(config_path: Path) -> Config:
@@ -412,7 +463,8 @@ def _choose_host_cell(config_path: Path, config: Config, host: str, cell_index: 
     """Refuse a `cell_index` other than that of the host's ledger node, gateway or verifier."""
     directory = get_host_directory(config_path, host)
     indexes = [i for i, cell in enumerate(config.list_cells()) if host in _list_ledger_hosts(cell)]
-    if any(role in _CELL_ROLES for role in list_limited_roles(directory / "credentials")):
+    has_cell_role = any(r in _CELL_ROLES for r in list_limited_roles(directory / "credentials"))
+    if has_cell_role and has_entry(directory / CONFIG_FILE_NAME):
         indexes.append(load_config(directory).cell_index)
     if not indexes:
         return cell_index or 0
@@ -432,7 +484,6 @@ def _write_host(
 ) -> Path:
     config = load_config(config_path, overrides)
     host_directory = get_host_directory(config_path, host)
-    output_directory = host_directory / "credentials"
     if certificate_directory is not None:
         check_supplied_certificates(config.credentials_directory, certificate_directory, [host])
     previous_config = load_config(config_path)
@@ -440,25 +491,33 @@ def _write_host(
     is_named_verifier = Role.VERIFIER in roles
     roles = find_host_roles(config, host_directory, roles)
     host_path = host_directory / CONFIG_FILE_NAME
-    values = {**overrides, "credentials_directory": output_directory.name}
+    values = {**overrides, "credentials_directory": "credentials"}
     if Role.LEARNER in roles and host_path not in (paths := _list_learner_files(config_path)):
         values |= select_learner_tables(config_path, paths, host_path)
         if not is_cluster_new:
             values |= mark_unconfirmed_settings(config_path, paths, host_path)
-    install_certificate(config, host_directory, roles, certificate_directory)
-    write_host_keys(config.credentials_directory, output_directory, roles)
-    if is_named_verifier:
-        write_voter(host_directory, is_standby=is_standby, is_required=not is_standby)
-
     if host in (ledger_hosts := _list_ledger_hosts(config.get_own_cell())):
         values["ledger.node_index"] = ledger_hosts.index(host)
-    if host_path.exists():
+
+    is_new = not has_entry(host_directory)
+    output_directory = _prepare_partial_directory(host_directory) if is_new else host_directory
+    install_certificate(config, output_directory, roles, certificate_directory)
+    # Before the secrets: once the host has a role's, a repeat takes its settings for written.
+    if has_entry(host_path):
         # Only these roles use gateway URLs, so those of any other host may be outdated.
         is_url_user_new = not added_roles.isdisjoint((Role.GATEWAY, Role.LEDGER))
         kept_url_cell_count = 0 if is_url_user_new else len(previous_config.list_cells())
         _update_host_file(host_path, config.list_cells(), kept_url_cell_count, values)
     else:
-        write_config_file(host_path, read_config_text(config_path), values)
+        text = read_config_text(config_path)
+        write_config_file(output_directory / CONFIG_FILE_NAME, text, values)
+    write_host_keys(config.credentials_directory, output_directory / "credentials", roles)
+    if is_named_verifier:
+        write_voter(output_directory, is_standby=is_standby, is_required=not is_standby)
+    if is_new:
+        host_directory.parent.mkdir(exist_ok=True)
+        rename_entry(output_directory, host_directory)
+        delete_tree(output_directory.parent)
     return host_directory
 
 
@@ -484,7 +543,7 @@ def _list_former_ledger_hosts(config_path: Path) -> list[Path]:
         if load_config(directory).ledger.node_index is not None
         and all(directory.name not in _list_ledger_hosts(cell) for cell in cells)
         # Before 0.5.0, this file marked a gateway.
-        and not (directory / "credentials" / Credential.SIGNING_KEY).exists()
+        and not has_entry(directory / "credentials" / Credential.SIGNING_KEY)
     ]
 
 
@@ -502,14 +561,26 @@ def _replace_host(address: str, host: str) -> str:
     return format_address(host, parse_address(address)[1])
 
 
-def _create_operator_directory(directory: Path, values: Mapping[str, Any]) -> Config:
+@contextlib.contextmanager
+def _create_operator_directory(
+    directory: Path, values: Mapping[str, Any], certificate_directory: Path | None
+) -> Iterator[Config]:
+    """Write the configuration, the keys and the CA. Keep the keys of an interrupted attempt."""
     path = directory / CONFIG_FILE_NAME
-    for existing_path in (path, directory / "credentials"):
-        if existing_path.exists():
-            raise ConfigError(f"{existing_path} exists; a new cluster needs a new directory")
-    config = create_config_file(path, values)
-    generate_keys(config.credentials_directory)
-    return config
+    credentials_directory = parse_new_config(path, values).credentials_directory
+    key_path = credentials_directory / Credential.CA_KEY
+    certificate_path = credentials_directory / Credential.CA_CERTIFICATE
+    with create_fleet(path, credentials_directory):
+        config = create_config_file(path, values)
+        generate_keys(credentials_directory)
+        if certificate_directory is not None:
+            authority = read_credential(certificate_directory, Credential.CA_CERTIFICATE)
+            delete_file(key_path)
+            write_credential(credentials_directory, Credential.CA_CERTIFICATE, authority)
+        elif not (has_entry(key_path) and has_entry(certificate_path)):
+            delete_file(certificate_path)
+            generate_authority(credentials_directory)
+        yield config
 
 
 def _list_public_hosts(config: Config, roles: Collection[Role]) -> list[str]:
@@ -520,9 +591,3 @@ def _list_public_hosts(config: Config, roles: Collection[Role]) -> list[str]:
 
 def _get_supplied_files(certificate_directory: Path, host: str) -> tuple[Path, Path]:
     return certificate_directory / f"{host}.pem", certificate_directory / f"{host}.key"
-
-
-def _check_host(host: str) -> None:
-    has_port = host.count(":") == 1
-    if has_port or not _HOST_PATTERN.fullmatch(host):
-        raise ConfigError(f"host {host!r} is not a DNS name or an IP address without a port")

@@ -21,6 +21,7 @@ from rollex.cluster.config.credentials import (
     write_credential,
     write_secrets,
 )
+from rollex.cluster.files import delete_file, has_entry
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from rollex.protocol.signing import (
@@ -34,24 +35,28 @@ from rollex.protocol.signing import (
 from rollex.transport.security import MAX_SECRET_COUNT
 
 PREPARED_DIRECTORY_NAME = "prepared-root"
+ACTIVATED_DIRECTORY_NAME = "activated-root"
 _COMMON_CREDENTIALS = (Credential.CLUSTER_ID, Credential.ADMIN_TOKEN, Credential.CA_CERTIFICATE)
 _LEDGER_CREDENTIALS = (Credential.CLUSTER_SECRET, Credential.MANIFEST_KEY)
 
 
 def generate_keys(directory: Path) -> None:
-    write_secrets(directory, Credential.CLUSTER_ID, [secrets.token_bytes(CLUSTER_ID_BYTES)])
-    for credential in (
-        Credential.CLUSTER_SECRET,
-        Credential.ADMIN_TOKEN,
-        Credential.SIGNING_KEY,
-        Credential.INVITE_KEY,
+    """Create those that `directory` lacks, and replace none."""
+    for credential, byte_count in (
+        (Credential.CLUSTER_ID, CLUSTER_ID_BYTES),
+        (Credential.CLUSTER_SECRET, KEY_BYTES),
+        (Credential.ADMIN_TOKEN, KEY_BYTES),
+        (Credential.SIGNING_KEY, KEY_BYTES),
+        (Credential.INVITE_KEY, KEY_BYTES),
     ):
-        write_secrets(directory, credential, [secrets.token_bytes(KEY_BYTES)])
-    replace_manifest_key(directory)
+        if not has_entry(directory / credential):
+            write_secrets(directory, credential, [secrets.token_bytes(byte_count)])
+    if not has_entry(directory / Credential.MANIFEST_KEY):
+        replace_manifest_key(directory)
 
 
 def has_prepared_root(directory: Path) -> bool:
-    return (directory / PREPARED_DIRECTORY_NAME / Credential.MANIFEST_KEY).exists()
+    return has_entry(directory / PREPARED_DIRECTORY_NAME / Credential.MANIFEST_KEY)
 
 
 def write_host_keys(directory: Path, output_directory: Path, roles: Collection[Role]) -> None:
@@ -70,7 +75,7 @@ def write_host_keys(directory: Path, output_directory: Path, roles: Collection[R
         role_secrets = derive_role_secrets(cluster_secrets, role, output_directory.parent.name)
         write_secrets(output_directory, ROLE_SECRETS[role], role_secrets)
     for credential in {Credential.SIGNING_KEY, *_LEDGER_CREDENTIALS}.difference(copied):
-        (output_directory / credential).unlink(missing_ok=True)
+        delete_file(output_directory / credential)
 
 
 def add_cluster_secret(directory: Path) -> None:
@@ -89,7 +94,7 @@ def add_cluster_secret(directory: Path) -> None:
 
 def replace_manifest_key(directory: Path) -> None:
     """Workers accept the earlier keys too, until `retire_manifest_keys`."""
-    if not (directory / Credential.MANIFEST_KEY).exists():
+    if not has_entry(directory / Credential.MANIFEST_KEY):
         _write_manifest_key(directory, SigningKey.generate(), 0, 0, ())
         return
     previous, successions = _read_delegation(directory)

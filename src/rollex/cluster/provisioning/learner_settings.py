@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from rollex.cluster.config.schema import load_config, read_config_text, read_overrides
+from rollex.cluster.files import has_entry
 from rollex.cluster.unconfirmed_settings import compute_settings_digest
 from rollex.protocol.errors import ConfigError
 
@@ -32,7 +33,7 @@ def select_learner_tables(
                 f"a new learner host copies the settings of the others, but {source_path} and "
                 f"{path} differ in {', '.join(keys)}; give both the values that are in use"
             )
-    initial_path = host_path if host_path.exists() else operator_path
+    initial_path = host_path if has_entry(host_path) else operator_path
     actual = _read_learner_keys(initial_path)
     if not (keys := _list_different_keys(expected, actual)):
         return {}
@@ -60,7 +61,7 @@ def mark_unconfirmed_settings(
             "%s has no other learner's [run] and [learner] to copy; repeat any edits of them",
             host_path,
         )
-        initial_path = host_path if host_path.exists() else operator_path
+        initial_path = host_path if has_entry(host_path) else operator_path
         digest = compute_settings_digest(load_config(initial_path).run)
     return {} if digest is None else {"unconfirmed_run_digest": digest}
 

@@ -5,7 +5,6 @@ whose name tells how far the replacement has got.
 """
 
 import secrets
-import shutil
 from pathlib import Path
 
 from cryptography import x509
@@ -19,8 +18,10 @@ from rollex.cluster.config.credentials import (
     write_secrets,
 )
 from rollex.cluster.config.schema import Config
+from rollex.cluster.files import delete_file, delete_tree, has_entry, rename_entry
 from rollex.cluster.provisioning.certificates import generate_authority
 from rollex.cluster.provisioning.keys import (
+    ACTIVATED_DIRECTORY_NAME,
     PREPARED_DIRECTORY_NAME,
     has_prepared_root,
     read_operator_key,
@@ -28,16 +29,18 @@ from rollex.cluster.provisioning.keys import (
 )
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.signing import TrustRoot
+from rollex.storage.disk import Disk
 
-_ACTIVATED_DIRECTORY_NAME = "activated-root"
+_PARTIAL_DIRECTORY_NAME = f"{PREPARED_DIRECTORY_NAME}.partial"
+_DISCARDED_DIRECTORY_NAME = "discarded-root"
 
 
 def read_trust_root(config: Config, directory: Path) -> TrustRoot:
     operator_key, ca_certificate = read_operator_key(directory).verify_key, None
     if config.tls and config.gateway.certificate_file is None:
         # Until the retirement, `directory` also has the CA of the earlier signing key.
-        activated_directory = directory / _ACTIVATED_DIRECTORY_NAME
-        ca_directory = activated_directory if activated_directory.exists() else directory
+        activated_directory = directory / ACTIVATED_DIRECTORY_NAME
+        ca_directory = activated_directory if has_entry(activated_directory) else directory
         chain = x509.load_pem_x509_certificates(
             read_credential(ca_directory, Credential.CA_CERTIFICATE)
         )
@@ -49,8 +52,8 @@ def find_newest_root(directory: Path) -> Path:
     """Return the directory whose CA remains after the next retirement."""
     if has_prepared_root(directory):
         return directory / PREPARED_DIRECTORY_NAME
-    activated_directory = directory / _ACTIVATED_DIRECTORY_NAME
-    return activated_directory if activated_directory.exists() else directory
+    activated_directory = directory / ACTIVATED_DIRECTORY_NAME
+    return activated_directory if has_entry(activated_directory) else directory
 
 
 def prepare_root(config: Config, certificate_directory: Path | None) -> None:
@@ -58,13 +61,14 @@ def prepare_root(config: Config, certificate_directory: Path | None) -> None:
     directory = config.credentials_directory
     # Only the operator's directory has this key.
     read_operator_key(directory)
-    if (directory / _ACTIVATED_DIRECTORY_NAME).exists():
+    if has_entry(directory / ACTIVATED_DIRECTORY_NAME):
         raise ConfigError("two trust roots are in use; run `rollex credentials retire` first")
+    finish_preparation(directory)
     prepared_directory = directory / PREPARED_DIRECTORY_NAME
-    output_directory = prepared_directory.with_suffix(".partial")
-    shutil.rmtree(output_directory, ignore_errors=True)
+    output_directory = directory / _PARTIAL_DIRECTORY_NAME
     write_secrets(output_directory, Credential.SIGNING_KEY, [secrets.token_bytes(KEY_BYTES)])
-    if certificate_directory is None and (directory / Credential.CA_KEY).exists():
+    key_paths = (each / Credential.CA_KEY for each in (directory, prepared_directory))
+    if certificate_directory is None and any(map(has_entry, key_paths)):
         generate_authority(output_directory)
     else:
         _write_authorities(output_directory, certificate_directory or directory)
@@ -72,8 +76,20 @@ def prepare_root(config: Config, certificate_directory: Path | None) -> None:
     # Workers may have followed a root that is already prepared, and accept one successor of a key.
     predecessor = prepared_directory if has_prepared_root(directory) else directory
     sign_succession(predecessor, output_directory, read_trust_root(config, output_directory))
-    shutil.rmtree(prepared_directory, ignore_errors=True)
-    output_directory.rename(prepared_directory)
+    finish_preparation(directory)
+
+
+def finish_preparation(directory: Path) -> None:
+    """Make a root whose last file is written the prepared one, and delete an incomplete one.
+
+    A complete one may hold the only succession from a key that workers have followed.
+    """
+    partial_directory = directory / _PARTIAL_DIRECTORY_NAME
+    if has_entry(partial_directory / Credential.MANIFEST_KEY):
+        Disk().sync_directory(partial_directory)
+        _delete_root(directory / PREPARED_DIRECTORY_NAME)
+        rename_entry(partial_directory, directory / PREPARED_DIRECTORY_NAME)
+    delete_tree(partial_directory)
 
 
 def activate_root(directory: Path) -> None:
@@ -81,18 +97,29 @@ def activate_root(directory: Path) -> None:
     if not has_prepared_root(directory):
         return
     source_directory = directory / PREPARED_DIRECTORY_NAME
-    (directory / Credential.CA_KEY).unlink(missing_ok=True)
     for credential in (Credential.SIGNING_KEY, Credential.MANIFEST_KEY, Credential.CA_KEY):
-        if (source_directory / credential).exists():
+        if credential is not Credential.CA_KEY or has_entry(source_directory / credential):
             write_credential(directory, credential, read_credential(source_directory, credential))
+        else:
+            # The new CA is a supplied one.
+            delete_file(directory / credential)
     _write_authorities(directory, source_directory, directory)
-    source_directory.rename(directory / _ACTIVATED_DIRECTORY_NAME)
+    rename_entry(source_directory, directory / ACTIVATED_DIRECTORY_NAME)
 
 
 def retire_earlier_authorities(directory: Path) -> None:
-    if (source_directory := directory / _ACTIVATED_DIRECTORY_NAME).exists():
+    if has_entry(source_directory := directory / ACTIVATED_DIRECTORY_NAME):
         _write_authorities(directory, source_directory)
-        shutil.rmtree(source_directory)
+    _delete_root(source_directory)
+
+
+def _delete_root(root_directory: Path) -> None:
+    """Rename it first, so that an interruption leaves no part of it under its name."""
+    discarded_directory = root_directory.with_name(_DISCARDED_DIRECTORY_NAME)
+    delete_tree(discarded_directory)
+    if has_entry(root_directory):
+        rename_entry(root_directory, discarded_directory)
+        delete_tree(discarded_directory)
 
 
 def _write_authorities(output_directory: Path, *source_directories: Path) -> None:

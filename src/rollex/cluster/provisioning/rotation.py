@@ -13,8 +13,10 @@ from rollex.cluster.config.credentials import (
     write_secrets,
 )
 from rollex.cluster.config.schema import load_config
+from rollex.cluster.files import has_entry
 from rollex.cluster.provisioning import roots
 from rollex.cluster.provisioning.certificates import check_certificate, issue_certificate
+from rollex.cluster.provisioning.changes import FleetChange
 from rollex.cluster.provisioning.directories import (
     check_host_roles,
     check_supplied_certificates,
@@ -23,6 +25,7 @@ from rollex.cluster.provisioning.directories import (
     list_host_directories,
 )
 from rollex.cluster.provisioning.keys import (
+    PREPARED_DIRECTORY_NAME,
     add_cluster_secret,
     has_prepared_root,
     replace_manifest_key,
@@ -34,7 +37,9 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 
 
-def prepare_root(config_path: Path, certificate_directory: Path | None) -> dict[Path, list[Role]]:
+def prepare_root(
+    config_path: Path, certificate_directory: Path | None, change: FleetChange | None = None
+) -> dict[Path, list[Role]]:
     """Create the trust root of the next rotation. Return the roles by credentials directory."""
     check_host_roles(config_path)
     if certificate_directory is not None:
@@ -42,12 +47,16 @@ def prepare_root(config_path: Path, certificate_directory: Path | None) -> dict[
         if not hosts:
             raise ConfigError(f"--certificates needs named hosts, and {config_path} has none")
         check_supplied_certificates(certificate_directory, certificate_directory, hosts)
-    roots.prepare_root(load_config(config_path), certificate_directory)
+    config, name = load_config(config_path), f"{PREPARED_DIRECTORY_NAME}/{Credential.SIGNING_KEY}"
+    if change and change.is_resumed:
+        roots.finish_preparation(config.credentials_directory)
+    if not (change and change.has_replaced_credential(name)):
+        roots.prepare_root(config, certificate_directory)
     return _update_hosts(config_path)
 
 
 def rotate_credentials(
-    config_path: Path, certificate_directory: Path | None
+    config_path: Path, certificate_directory: Path | None, change: FleetChange | None = None
 ) -> dict[Path, list[Role]]:
     """Add new credentials beside the old ones. Return the roles by credentials directory."""
     check_host_roles(config_path)
@@ -55,16 +64,17 @@ def rotate_credentials(
     directory = config.credentials_directory
     host_directories = list_host_directories(config_path)
     ca_directory = roots.find_newest_root(directory)
-    has_authority = (ca_directory / Credential.CA_KEY).exists()
+    has_authority = has_entry(ca_directory / Credential.CA_KEY)
     if certificate_directory is not None:
         hosts = [path.name for path in host_directories]
         check_supplied_certificates(ca_directory, certificate_directory, hosts)
     elif not has_authority:
         _check_installed_certificates(config_path)
-    add_cluster_secret(directory)
+    if not (change and change.has_replaced_credential(Credential.CLUSTER_SECRET)):
+        add_cluster_secret(directory)
     roots.activate_root(directory)
     replace_manifest_key(directory)
-    if has_authority and (directory / Credential.CERTIFICATE).exists():
+    if has_authority and has_entry(directory / Credential.CERTIFICATE):
         issue_certificate(directory, directory, [])
     if has_authority or certificate_directory is not None:
         for path in host_directories:

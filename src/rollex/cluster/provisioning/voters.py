@@ -12,6 +12,7 @@ from rollex.cluster.config.credentials import (
     write_credential,
 )
 from rollex.cluster.config.schema import Voter, load_config
+from rollex.cluster.files import delete_file
 from rollex.protocol.roles import Role
 
 FAULT_MASKING_VOTER_COUNT = 3
@@ -27,7 +28,7 @@ def write_voter(host_directory: Path, *, is_standby: bool, is_required: bool) ->
 
 def delete_voter(host_directory: Path) -> None:
     for credential in (Credential.VERIFIER_SECRET, Credential.VOTER):
-        (host_directory / "credentials" / credential).unlink(missing_ok=True)
+        delete_file(host_directory / "credentials" / credential)
 
 
 def list_voters(host_directories: Sequence[Path], cell_index: int) -> list[Voter]:
