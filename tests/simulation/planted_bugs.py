@@ -78,13 +78,13 @@ PLANTED_BUGS = {
         Replay.build_state, "is_current = self.has_marked_record", "is_current = True"
     ),
     "recover_from_one_peer": PlantedBug(
-        Recovery._update_target, "else config.node_count", "else config.quorum_size"
+        Recovery._update_target, "self.silent_peer_indexes and not has_trusted_quorum", "False"
     ),
     "recover_from_the_older_log": PlantedBug(
-        Recovery._update_target, "max(positions)", "min(positions)"
+        Recovery._update_target, "max(positions.values())", "min(positions.values())"
     ),
     "recover_from_two_lost_disks": PlantedBug(
-        Recovery._update_target, "intact_count >= config.quorum_size", "True"
+        Recovery._update_target, "intact_count >= state.config.quorum_size", "True"
     ),
     "read_without_a_quorum": PlantedBug(
         LeaderRequests.release_reads, " <= self.leader.confirmed_read_round", " >= 0"

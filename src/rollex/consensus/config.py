@@ -21,6 +21,8 @@ class Config:
     quorum_timeout_ms: int = 1500
     # A snapshot chunk, recovery probe or fetch is sent again after this long.
     retry_interval_ms: int = 200
+    # A node that resumes or founds a ledger first gives running witnesses this long to report.
+    witness_wait_ms: int = 0
 
     # A leader whose fsyncs trail a follower's by more than `slow_disk_lag_ms`, without a break for
     # `slow_disk_timeout_ms`, transfers leadership to that follower.

@@ -15,6 +15,8 @@ class Record(Struct, frozen=True, array_like=True):
     entries: list[Entry]
     commit_index: int = 0
     has_lost_data: bool = False
+    # Whether a witness has ever reported to this node.
+    has_witness: bool = False
 
 
 class Write(Struct, frozen=True):
@@ -25,6 +27,8 @@ class Write(Struct, frozen=True):
     snapshot_chunks: list[bytes] | None
     # False during recovery. If True, the marker is updated after the fsync.
     is_disk_current: bool
+    # The log's, for the marker.
+    ledger_id: int = 0
 
 
 class Marker(Struct, frozen=True, array_like=True):
@@ -39,6 +43,9 @@ class DurableState(Struct):
 
     `has_lost_data` means that the disk was found empty, damaged or older than its marker, and
     that the node has not recovered since. After a reboot, normally neither is set.
+
+    `has_lost_blobs` says the same of the store's directory. It is not logged, since that directory
+    shows its own loss until it is repaired or put back.
     """
 
     term: int = 0
@@ -48,6 +55,10 @@ class DurableState(Struct):
     is_current: bool = False
     commit_index: int = 0
     has_lost_data: bool = True
+    has_lost_blobs: bool = False
+    has_witness: bool = False
+    # Whether a marker shows that the node has been a voter since its machine's start.
+    has_marker: bool = False
 
 
 class Replay:
@@ -55,8 +66,9 @@ class Replay:
 
     def __init__(self, marker: Marker | None) -> None:
         self.write_count = 0
-        self._marker = marker
+        self.marker = marker
         self.has_marked_record = False
+        self._is_end_missing = False
         self._last_record = Record(0, None, Snapshot(), 1, [], has_lost_data=True)
         self._first_index = 1
         self._entries: list[Entry] = []
@@ -69,16 +81,22 @@ class Replay:
         self._entries[kept_count:] = record.entries
         self._last_record = record
         self.write_count = name.write_count
-        self.has_marked_record |= name == self._marker
+        self.has_marked_record |= name == self.marker
+        self._is_end_missing = False
+
+    def add_damage(self) -> None:
+        """Note unreadable records. If a readable one follows, its name shows what is missing."""
+        self._is_end_missing = True
 
     def build_state(self) -> DurableState:
         record = self._last_record
         state = DurableState(record.term, record.voted_for, record.snapshot)
+        state.has_witness, state.has_marker = record.has_witness, self.marker is not None
         covered_count = record.snapshot.index + 1 - self._first_index
         if covered_count >= 0:
             state.entries = self._entries[covered_count:]
             state.is_current = self.has_marked_record
-            is_rolled_back = self._marker is not None and not self.has_marked_record
-            state.has_lost_data = record.has_lost_data or is_rolled_back
+            is_rolled_back = self.marker is not None and not self.has_marked_record
+            state.has_lost_data = record.has_lost_data or is_rolled_back or self._is_end_missing
             state.commit_index = record.commit_index
         return state

@@ -61,7 +61,8 @@ class Leader:
         elapsed_ms = 0 if self.is_time_paused else state.now_ms - self._stamped_at_ms
         time_ms = min(last_time_ms + elapsed_ms, max_time_ms)
         self._stamped_at_ms = state.now_ms
-        log.append_entries([Entry(state.term, max(time_ms, last_time_ms), command)])
+        ledger_id = 0 if log.last_index else state.incarnation
+        log.append_entries([Entry(state.term, max(time_ms, last_time_ms), command, ledger_id)])
         return log.last_index
 
     def request_read(self) -> int:

@@ -24,6 +24,8 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     term: int
     time_ms: int
     command: bytes
+    # Set only at index 1. See `Log.ledger_id`.
+    ledger_id: int = 0
 
 
 class Position(NamedTuple):
@@ -53,6 +55,7 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     time_ms: int = 0
     chunk_count: int = 0
     term_gaps: tuple[TermGap, ...] = ()
+    ledger_id: int = 0
 
     def excludes_position(self, position: Position) -> bool:
         """Whether `term_gaps` shows that the snapshot's log has no entry at `position`."""
@@ -79,6 +82,16 @@ class Log:
     @property
     def last_position(self) -> Position:
         return Position(self._entries[-1].term, self.last_index)
+
+    @property
+    def ledger_id(self) -> int:
+        """Tells apart the logs of one cluster that have equal positions and no common entry.
+
+        It is drawn at the first entry, or by a restore. It is 0 in a log from before 0.8.0.
+        """
+        if self.snapshot.index == 0 and self.last_index > 0:
+            return self.get_entry(1).ledger_id
+        return self.snapshot.ledger_id
 
     def list_term_gaps(self) -> tuple[TermGap, ...]:
         return self.describe_snapshot(self.last_index).term_gaps
@@ -130,7 +143,8 @@ class Log:
             if next_term - term >= MIN_TERM_GAP:
                 gaps.append(TermGap(Position(term, last_index), next_term))
             term = next_term
-        return Snapshot(index, entry.term, entry.time_ms, term_gaps=tuple(gaps))
+        ledger_id = self.ledger_id if index else 0
+        return Snapshot(index, entry.term, entry.time_ms, 0, tuple(gaps), ledger_id)
 
     def append_entries(self, entries: list[Entry]) -> None:
         offset = self._end_offsets[-1]

@@ -88,6 +88,12 @@ class ProbeReply(_Message, frozen=True):
     commit_age_ms: int
     term_gaps: tuple[TermGap, ...] = ()
     has_lost_data: bool = False
+    ledger_id: int = 0
+    # False while a leader may still replace the first entry, and with it `ledger_id`.
+    has_commits: bool = False
+    has_witness: bool = False
+    # Whether the sender's marker or a witness shows that the cluster has had a log.
+    has_run_before: bool = False
 
 
 class Fetch(_Message, frozen=True):

@@ -27,6 +27,7 @@ from rollex.consensus.messages import (
 )
 from rollex.consensus.recovery import Recovery, answer_fetch, answer_probe
 from rollex.consensus.state import State
+from rollex.consensus.witnesses import CommitPoint
 
 
 @dataclass
@@ -111,6 +112,11 @@ class Node:
             self._schedule_campaign()
             if recovery is not None:
                 recovery.observe_leader(peer_index)
+
+    def receive_witness_report(self, points: list[CommitPoint]) -> None:
+        self.state.record_witness()
+        if self.recovery is not None:
+            self.recovery.handle_witness_report(points)
 
     def receive(self, message: Message) -> None:
         state = self.state

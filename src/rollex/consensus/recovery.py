@@ -7,20 +7,29 @@ new as any of theirs was. It takes that log from a leader if there is one, or el
 
 That holds only if at most one disk has lost data. So it waits while fewer than two of those nodes
 have a disk without a known loss, unless the newest log is a restored one. Three empty logs are a
-new cluster. Each node records that before any votes, so that a slow one never counts as lost.
+new cluster, unless a marker or a witness shows an earlier log. Each node records that before any
+votes, so that a slow one never counts as lost.
+
+A rebooted node's old disk has no known loss. So unless both peers are voters, the log must also
+reach what the witnesses have seen committed, and the node waits for one if it has ever had one.
 
 It then waits for its blob store, unless a peer reports that nothing commits without it. Its own
 commit index is no evidence of that: it also stops while this node is slow or cut off.
 """
 
-from rollex.consensus.log import Position
+from collections.abc import Collection
+
+from rollex.consensus.log import GENERATION_SIZE, Position
 from rollex.consensus.messages import Append, Fetch, FetchReply, Probe, ProbeReply
 from rollex.consensus.state import State
+from rollex.consensus.witnesses import CommitPoint, WitnessReports
 
 # The time, in election timeouts, that a quorum of peers gets to elect a leader on its own.
 ELECTION_WAIT_TIMEOUTS = 3
 # A peer is unreachable after this many election timeouts without a message.
 UNREACHABLE_PEER_TIMEOUTS = 3
+# An operator's permission that has not applied within this time is withdrawn.
+PERMISSION_TIMEOUT_MS = 10_000
 
 
 def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
@@ -33,6 +42,10 @@ def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
         commit_age_ms,
         state.log.list_term_gaps(),
         not state.is_disk_intact,
+        state.log.ledger_id,
+        state.known_commit_index > 0,
+        state.has_witness,
+        state.has_run_before,
     )
     state.send(probe.sender, reply)
 
@@ -58,11 +71,23 @@ class Recovery:
         self.is_store_current = False
         # Set while the nodes that have answered may all lack a committed entry.
         self.lacks_intact_quorum = False
+        # Set while a witness has seen an entry that all of those nodes lack.
+        self.is_rolled_back = False
+        # Set while their logs are all empty, although the cluster has had a log.
+        self.are_all_logs_lost = False
+        # Set while they have committed entries of two ledgers.
+        self.has_two_ledgers = False
         self._state = state
-        self._has_lost_data = {state.node_index: state.has_lost_data}
+        self._has_lost_data = {state.node_index: state.has_lost_log_or_blobs}
         self._peer_positions: dict[int, Position] = {}
+        self._peer_replies: dict[int, ProbeReply] = {}
         self._heard_at_ms: dict[int, int] = {}
+        self._witnesses = WitnessReports(state)
+        self._is_witness_optional = False
+        self._may_start_empty_until_ms = self._may_trust_until_ms = -1
+        # Set once the permission of `trust_disk` has given a target.
         self._is_disk_trusted = False
+        self._required_peer_indexes: set[int] = set()
         # The peers that have sent nothing since the last call of `trust_disk`.
         self._optional_peer_indexes: set[int] = set()
         self._next_probe_at_ms = 0
@@ -82,20 +107,56 @@ class Recovery:
 
     @property
     def is_log_current(self) -> bool:
-        return self.target is not None and self._state.log.last_position >= self.target
+        log = self._state.log
+        if self.target is None or log.last_position < self.target:
+            return False
+        return not self._is_behind_witness(log.ledger_id, log.last_position)
+
+    @property
+    def is_awaiting_witness(self) -> bool:
+        """Whether the log is current by the peers' replies, and no witness has confirmed that."""
+        state, position = self._state, self._state.log.last_position
+        if not self.is_log_current or self._has_voting_quorum:
+            return False
+        if state.now_ms < state.config.witness_wait_ms:
+            return True
+        has_witness = state.has_witness or any(r.has_witness for r in self._peer_replies.values())
+        has_entries = position.log_index > 0 and not position.is_restored_snapshot
+        is_required = has_witness and has_entries and not self._is_witness_optional
+        return is_required and not self._witnesses.are_sufficient(state.log)
+
+    @property
+    def _has_voting_quorum(self) -> bool:
+        return len(self._voter_indexes) >= self._state.config.quorum_size
 
     @property
     def is_complete(self) -> bool:
         """The store delays completion only while the other nodes commit without this one."""
-        if not self.is_log_current:
+        if not self.is_log_current or self.is_awaiting_witness:
             return False
         return self.is_store_current or self._is_disk_trusted or self._is_vote_needed
 
-    def trust_disk(self) -> None:
-        """Settle for the replies of a quorum, which is safe unless one of its disks is old."""
-        self._is_disk_trusted = True
-        self._optional_peer_indexes = set(self._state.config.peer_indexes)
+    def trust_disk(self, node_indexes: Collection[int] = ()) -> None:
+        """Settle for the replies of a quorum that includes `node_indexes`.
+
+        That is safe unless one of its disks is old. A node that waits only for a witness goes on.
+        """
+        state, peer_indexes = self._state, set(self._state.config.peer_indexes)
+        self._is_witness_optional |= self.is_awaiting_witness
+        self._may_trust_until_ms = state.now_ms + PERMISSION_TIMEOUT_MS
+        self._is_disk_trusted = self.target is not None
+        self._required_peer_indexes = peer_indexes.intersection(node_indexes)
+        self._optional_peer_indexes = peer_indexes - self._required_peer_indexes
         self._update_target()
+
+    def start_empty(self) -> None:
+        """Let three empty logs be a new cluster, although there has been an earlier log."""
+        self._may_start_empty_until_ms = self._state.now_ms + PERMISSION_TIMEOUT_MS
+        self._update_target()
+
+    def handle_witness_report(self, points: list[CommitPoint]) -> None:
+        self._witnesses.add_report(points)
+        self._state.has_run_before |= bool(points)
 
     def observe_peer(self, peer_index: int) -> None:
         self._heard_at_ms[peer_index] = self._state.now_ms
@@ -123,7 +184,7 @@ class Recovery:
         state = self._state
         if reply.is_voter and reply.sender not in self._voter_indexes:
             self._voter_indexes.add(reply.sender)
-            if len(self._voter_indexes) >= state.config.quorum_size:
+            if self._has_voting_quorum:
                 wait_ms = ELECTION_WAIT_TIMEOUTS * state.config.election_timeout_ms
                 self._election_deadline_ms = state.now_ms + wait_ms
         if may_fetch and not self.is_log_current:
@@ -158,10 +219,19 @@ class Recovery:
         if state.has_other_committed_gap(reply.term_gaps):
             position = min(position, state.log.last_position)
         self._peer_positions[reply.sender] = position
+        self._peer_replies[reply.sender] = reply
         self._has_lost_data[reply.sender] = reply.has_lost_data
         source_index = self._select_source()
-        if source_index in self._optional_peer_indexes and not self._is_reachable(source_index):
+        is_optional = self._may_trust_disk() and source_index in self._optional_peer_indexes
+        if is_optional and not self._is_reachable(source_index):
             del self._peer_positions[source_index], self._has_lost_data[source_index]
+            del self._peer_replies[source_index]
+
+    def _may_trust_disk(self) -> bool:
+        return self._is_disk_trusted or self._state.now_ms <= self._may_trust_until_ms
+
+    def _is_behind_witness(self, ledger_id: int, position: Position) -> bool:
+        return not self._has_voting_quorum and self._witnesses.has_point_after(ledger_id, position)
 
     def _select_source(self) -> int:
         """Return the peer with the newest log, and of two equal ones a reachable one."""
@@ -185,20 +255,65 @@ class Recovery:
             state.send(self._select_source(), fetch)
 
     def _update_target(self) -> None:
-        config, positions = self._state.config, self._peer_positions.values()
-        required_count = config.quorum_size if self._is_disk_trusted else config.node_count
-        if self.is_log_current or len(positions) + 1 < required_count:
+        state, positions = self._state, self._peer_positions
+        if self.is_log_current or not positions:
             return
-        state = self._state
-        newest = max(state.log.last_position, *positions)
+        source_index = max(positions, key=positions.__getitem__)
+        newest, ledger_id = state.log.last_position, state.log.ledger_id
+        if positions[source_index] > newest:
+            newest, ledger_id = positions[source_index], self._peer_replies[source_index].ledger_id
+        self.is_rolled_back = self._is_behind_witness(ledger_id, newest)
+        self.lacks_intact_quorum = self.are_all_logs_lost = self.has_two_ledgers = False
+        self.target = None
+        has_trusted_quorum = (
+            self._may_trust_disk()
+            and len(positions) + 1 >= state.config.quorum_size
+            and self._required_peer_indexes <= positions.keys()
+        )
+        if self.silent_peer_indexes and not has_trusted_quorum:
+            return
         intact_count = len(positions) + 1 - len(self.lost_node_indexes)
         # Three damaged disks are no new cluster, and usually still have their terms.
-        is_new = newest.log_index == 0 and (state.term == 0 or intact_count > 0)
-        self.lacks_intact_quorum = not (
-            is_new or intact_count >= config.quorum_size or newest.is_restored_snapshot
-        )
-        if is_new and not self.silent_peer_indexes:
-            state.join_new_cluster()
-            self._has_lost_data[state.node_index] = False
-        is_incomplete = is_new and bool(self.silent_peer_indexes or self.lost_node_indexes)
-        self.target = None if self.lacks_intact_quorum or is_incomplete else max(positions)
+        is_unused = state.term == 0 or intact_count > 0 or self._may_start_empty()
+        if newest.log_index == 0 and is_unused:
+            is_ready = self._join_new_cluster(intact_count)
+        else:
+            self.has_two_ledgers = self._find_two_ledgers()
+            self.lacks_intact_quorum = self.is_rolled_back or not (
+                intact_count >= state.config.quorum_size or newest.is_restored_snapshot
+            )
+            is_ready = not (self.lacks_intact_quorum or self.has_two_ledgers)
+        self._is_disk_trusted = has_trusted_quorum and is_ready
+        if is_ready:
+            self.target = max(positions.values())
+        else:
+            # It must not apply to a disk that the operator puts in afterwards.
+            self._may_trust_until_ms = -1
+
+    def _may_start_empty(self) -> bool:
+        return self._state.now_ms <= self._may_start_empty_until_ms
+
+    def _join_new_cluster(self, intact_count: int) -> bool:
+        """Join if that is safe, and return whether every node has."""
+        state = self._state
+        if self.silent_peer_indexes or state.now_ms < state.config.witness_wait_ms:
+            return False
+        replies = self._peer_replies.values()
+        has_run_before = state.has_run_before or any(reply.has_run_before for reply in replies)
+        # A marker may be from before the first entry, which an intact empty log then shows.
+        has_had_log = self._witnesses.has_commit_points or (has_run_before and not intact_count)
+        if has_had_log and not self._may_start_empty():
+            self.are_all_logs_lost = True
+            return False
+        state.join_new_cluster()
+        self._has_lost_data[state.node_index] = False
+        return not self.lost_node_indexes
+
+    def _find_two_ledgers(self) -> bool:
+        """A restored log shares no position with an earlier one, so its terms tell them apart."""
+        state, replies = self._state, self._peer_replies.values()
+        ledger_ids = {reply.ledger_id for reply in replies if reply.has_commits}
+        if state.known_commit_index > 0:
+            ledger_ids.add(state.log.ledger_id)
+        positions = [state.log.last_position, *(reply.last_position for reply in replies)]
+        return len(ledger_ids) > 1 and max(positions).term < GENERATION_SIZE

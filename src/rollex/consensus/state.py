@@ -32,6 +32,9 @@ class State:
         self.has_lost_data = durable.has_lost_data and not durable.is_current
         # `has_lost_data` as of the last confirmed write, and of the current one.
         self._is_loss_durable = self._is_loss_pending = self.has_lost_data
+        self._has_lost_blobs = durable.has_lost_blobs
+        self.has_witness = durable.has_witness
+        self.has_run_before = durable.has_marker
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
         self._loaded_commit_index = durable.commit_index
@@ -62,7 +65,11 @@ class State:
     @property
     def is_disk_intact(self) -> bool:
         """Whether it has no known loss, also after a crash."""
-        return not (self.has_lost_data or self._is_loss_durable)
+        return not (self.has_lost_data or self._is_loss_durable or self._has_lost_blobs)
+
+    @property
+    def has_lost_log_or_blobs(self) -> bool:
+        return self.has_lost_data or self._has_lost_blobs
 
     def set_term(self, term: int, voted_for: int | None) -> None:
         self.term, self.voted_for = term, voted_for
@@ -71,12 +78,16 @@ class State:
         self._messages_after_next_write.clear()
 
     def become_voter(self) -> None:
-        self.is_voter, self.has_lost_data = True, False
+        self.is_voter, self.has_lost_data, self._has_lost_blobs = True, False, False
         self._needs_write = True
 
     def join_new_cluster(self) -> None:
         self._needs_write |= self.has_lost_data
-        self.has_lost_data = False
+        self.has_lost_data = self._has_lost_blobs = False
+
+    def record_witness(self) -> None:
+        self._needs_write |= not self.has_witness
+        self.has_witness = True
 
     def send(self, peer_index: int, message: Message) -> None:
         self.outbox.append((peer_index, message))
@@ -100,8 +111,9 @@ class State:
             entries,
             self.known_commit_index,
             self.has_lost_data,
+            self.has_witness,
         )
-        write = Write(record, self._unwritten_chunks, self.is_voter)
+        write = Write(record, self._unwritten_chunks, self.is_voter, log.ledger_id)
         self._written_index = self._pending_durable_index = log.last_index
         self._messages_after_current_write = self._messages_after_next_write
         self._messages_after_next_write = []

@@ -97,10 +97,12 @@ def test_three_damaged_disks_do_not_found_a_new_cluster():
 def test_new_or_restored_cluster_starts_without_a_command(is_restored):
     nodes = Nodes()
     nodes.kill(0, 1, 2)
-    for disk in nodes.disks:
-        disk.image = Image()
     if is_restored:
+        for disk in nodes.disks:
+            disk.image = Image()
         nodes.disks[0] = create_restored_disk(nodes.random)
+    else:
+        nodes.disks = [SimulatedDisk() for _ in range(3)]
     nodes.start(0, 1, 2)
     nodes.run_for(5000)
     assert nodes.commit(b"command")

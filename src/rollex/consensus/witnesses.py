@@ -1,0 +1,82 @@
+"""What the cell's servers have seen committed. After a reboot, no disk shows that it is current.
+
+A *witness* is a server that stores the latest `CommitPoint` on a disk of its own, and reports it to
+every node. A log that ends before such a point has been rolled back.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from rollex.consensus.log import Log, Position
+from rollex.consensus.state import State
+
+# A witness whose commit point is this much older than the log's end may have missed later entries.
+MAX_RECENT_AGE_MS = 5000
+# The other witnesses then get this long to report.
+STALE_REPORT_WAIT_MS = 10_000
+
+
+class CommitPoint(Struct, frozen=True, array_like=True):
+    """A committed entry. Positions are comparable only within one `Log.ledger_id`."""
+
+    ledger_id: int
+    position: Position
+    time_ms: int
+
+
+def get_commit_point(state: State) -> CommitPoint | None:
+    log, index = state.log, state.commit_index
+    if index == 0:
+        return None
+    return CommitPoint(log.ledger_id, log.get_position(index), log.get_entry(index).time_ms)
+
+
+def merge_commit_points(latest: dict[int, CommitPoint], points: Iterable[CommitPoint]) -> None:
+    """Keep the latest point of each ledger ID in `latest`, in the order of their changes."""
+    for point in points:
+        if (known := latest.get(point.ledger_id)) is None or known.position < point.position:
+            latest.pop(point.ledger_id, None)
+            latest[point.ledger_id] = point
+
+
+def is_provably_absent(state: State, point: CommitPoint) -> bool:
+    """Return whether a later entry is committed in this node's log, and `point` is not in it."""
+    log, position = state.log, point.position
+    if point.ledger_id != log.ledger_id or log.get_position(state.commit_index) < position:
+        return False
+    if position.log_index >= log.base_index:
+        return not log.has_position(position)
+    return state.contradicts_commit(position) or log.snapshot.excludes_position(position)
+
+
+class WitnessReports:
+    """The reports that a recovering node has received."""
+
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._points: dict[int, CommitPoint] = {}
+        self._first_report_at_ms: int | None = None
+
+    @property
+    def has_commit_points(self) -> bool:
+        return bool(self._points)
+
+    def add_report(self, points: Iterable[CommitPoint]) -> None:
+        merge_commit_points(self._points, points)
+        if self._first_report_at_ms is None:
+            self._first_report_at_ms = self._state.now_ms
+
+    def has_point_after(self, ledger_id: int, position: Position) -> bool:
+        """An empty log belongs to no ledger yet."""
+        point = self._points.get(ledger_id)
+        return point is not None and position.log_index > 0 and position < point.position
+
+    def are_sufficient(self, log: Log) -> bool:
+        """Return whether a witness has reported, and the others have had time to."""
+        if self._first_report_at_ms is None:
+            return False
+        point, end_time_ms = self._points.get(log.ledger_id), log.get_entry(log.last_index).time_ms
+        is_recent = point is not None and end_time_ms - point.time_ms <= MAX_RECENT_AGE_MS
+        wait_ms = self._state.config.witness_wait_ms if is_recent else STALE_REPORT_WAIT_MS
+        return self._state.now_ms >= self._first_report_at_ms + wait_ms
