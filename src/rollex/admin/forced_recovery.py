@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import secrets
-import tempfile
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -39,8 +38,7 @@ from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.commands import AbandonCells, RecordBackup
 from rollex.protocol.errors import ConfigError, RollexError
 from rollex.storage.atomic_files import lock_output_file
-from rollex.storage.disk import Disk
-from rollex.storage.locks import lock_directory
+from rollex.storage.replica_storage import move_log_away
 
 _NO_LOG_ADVICE = "that answers has a log; start `rollex ledger` on the survivor"
 
@@ -199,13 +197,7 @@ async def discard_log(config: Config, clients: Clients) -> Path:
     directory = config.get_node_directory(node_index) / REPLICA_DIRECTORY_NAME
     if not directory.exists():
         raise RollexError(f"{directory} does not exist; run this on the machine of the node")
-    try:
-        with lock_directory(directory):
-            path = directory.rename(tempfile.mkdtemp(prefix="discarded-", dir=directory.parent))
-        Disk().sync_directory(directory.parent)
-    except OSError as error:
-        raise RollexError(f"cannot move {directory} away: {error}") from error
-    return path
+    return move_log_away(directory)
 
 
 def _record_own_backup(root: RootState) -> None:

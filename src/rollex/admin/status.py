@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import statistics
+from collections.abc import Iterator
 from functools import partial
 
 from msgspec import Struct, structs
@@ -12,7 +13,7 @@ from rollex.admin.reward_signal import explain_missing_signal
 from rollex.admin.stalls import explain_stall
 from rollex.admin.voters import describe_missing_pool, describe_tolerance, list_voter_problems
 from rollex.cluster.clients import Clients
-from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON, NodeStatus
+from rollex.ledger.client.replica_protocol import RECOVERY_REASONS, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.cells import LOST_VERSIONS_PROBLEM
 from rollex.protocol.errors import RefusedError, UnavailableError
@@ -53,8 +54,9 @@ class CellStatus(Struct):
         if not self.nodes:
             return "this rollex.toml does not list it; use the one that `rollex cell add` wrote"
         if self.run is None:
-            if any(node and node.waiting_reason == LOST_DISKS_REASON for node in self.nodes):
-                return LOST_DISKS_REASON
+            reasons = {node.waiting_reason for node in self.nodes if node}
+            if reason := next((each for each in RECOVERY_REASONS if each in reasons), None):
+                return reason
             return "fewer than two ledger replicas form a quorum"
         if _lacks_majority(self.nodes):
             return "fewer than two ledger replicas answer"
@@ -139,13 +141,12 @@ class ClusterStatus(Struct):
 
     @property
     def redundancy_problem(self) -> str | None:
-        """Which nodes lack their copy of acknowledged data, or None if none does."""
+        """Which acknowledged data is lost or lacks a copy, or None if none does."""
         return (
             "; ".join(
-                self._name_cell(cell_index, f"node {node_index} {problem}")
+                self._name_cell(cell_index, problem)
                 for cell_index, cell in enumerate(self.cells)
-                for node_index, node in enumerate(cell.nodes)
-                if (problem := _describe_missing_copies(node))
+                for problem in _list_redundancy_problems(cell)
             )
             or None
         )
@@ -275,6 +276,20 @@ async def trust_disks(ledger: LedgerClient) -> CellStatus:
     """Return the nodes' answers to `LedgerClient.trust_disks`, without the run's status."""
     nodes = await ledger.trust_disks()
     return CellStatus(None, nodes, _describe_refusals(ledger))
+
+
+async def start_empty(ledger: LedgerClient) -> CellStatus:
+    """Like `trust_disks`, for `LedgerClient.start_empty`."""
+    return CellStatus(None, await ledger.start_empty(), _describe_refusals(ledger))
+
+
+def _list_redundancy_problems(cell: CellStatus) -> Iterator[str]:
+    leaders = (node for node in cell.nodes if node and node.role == "leader")
+    if count := max((leader.lost_blob_count for leader in leaders), default=0):
+        yield f"no store has a copy of {count} blobs, so acknowledged data is lost"
+    for node_index, node in enumerate(cell.nodes):
+        if problem := _describe_missing_copies(node):
+            yield f"node {node_index} {problem}"
 
 
 def _describe_missing_copies(node: NodeStatus | None) -> str | None:

@@ -9,6 +9,7 @@ from rollex.admin.cells import list_cell_indexes
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients, open_clients
 from rollex.cluster.config.schema import LOOPBACK_HOST, Config
 from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME, LocalCluster
+from rollex.cluster.roles import create_witness
 from rollex.ledger.client.replica_protocol import BarrierState, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import FenceCommands
@@ -56,7 +57,11 @@ async def open_ledger(config: Config, config_path: Path) -> AsyncIterator[Client
         if not is_local or any(await clients.ledger.get_node_statuses()):
             yield clients
             return
-    async with _LocalReplicas(directory) as cluster:
+    async with _LocalReplicas(directory) as cluster, contextlib.AsyncExitStack() as stack:
+        # The replicas start without markers, and so need the report of a stopped gateway.
+        for index in range(len(cluster.clients.cells)):
+            witness = create_witness(cluster.config.select_cell(index))
+            await stack.enter_async_context(witness.run_in_background())
         yield cluster.clients
 
 

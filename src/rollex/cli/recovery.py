@@ -28,8 +28,8 @@ def recover_ledger(
         bool,
         typer.Option(
             "--trust-disk",
-            help="Let two restarted nodes resume without the third. If one of their disks is an "
-            "old copy, this loses what only the third holds.",
+            help="Let two restarted nodes resume without the third, or three without a "
+            "server's report. If a disk is an old copy, this can lose what it lacks.",
         ),
     ] = False,
     from_survivor: Annotated[
@@ -48,6 +48,14 @@ def recover_ledger(
             "move its log away, so that it can rejoin.",
         ),
     ] = False,
+    starts_empty: Annotated[
+        bool,
+        typer.Option(
+            "--start-empty",
+            help="Let three nodes with empty directories found a new ledger, although they have "
+            "had one.",
+        ),
+    ] = False,
     output: Annotated[Path, typer.Option(help="For --from-survivor.")] = Path("survivor.tar"),
     skipped_indexes: SkipCellOption = None,
     index: IndexOption = None,
@@ -57,10 +65,10 @@ def recover_ledger(
     """End a wait that the ledger cannot end safely. `rollex status` names the option to pass."""
     from rollex.admin.forced_recovery import discard_log, write_survivor_backup
 
-    if trust_disk + from_survivor + discard_entries != 1:
+    if trust_disk + from_survivor + discard_entries + starts_empty != 1:
         raise typer.BadParameter(
             "a forced recovery can lose acknowledged samples; pass one of --trust-disk, "
-            "--from-survivor and --discard-entries to accept that"
+            "--from-survivor, --discard-entries and --start-empty to accept that"
         )
     if skipped_indexes and not from_survivor:
         raise typer.BadParameter("it applies only to --from-survivor", param_hint="--skip-cell")
@@ -68,6 +76,8 @@ def recover_ledger(
     config = load_command_config(config_path, flags=flags)
     if trust_disk:
         _trust_disks(config, choose_cell(config, cell_index))
+    elif starts_empty:
+        _start_empty(config, choose_cell(config, cell_index))
     elif discard_entries:
         path = call_cluster(config, lambda clients: discard_log(config, clients))
         print(f"Moved this node's log to {path}. Start the node; it copies its peers' log.")
@@ -93,6 +103,19 @@ def _trust_disks(config: "Config", cell_index: int) -> None:
     print_nodes(config.select_cell(cell_index), status)
     if sum(node is not None for node in status.nodes) < 2:
         print("Fewer than two nodes answered. Start `rollex ledger` on two, then repeat this.")
+        raise typer.Exit(1)
+
+
+def _start_empty(config: "Config", cell_index: int) -> None:
+    from rollex.admin.status import start_empty
+
+    status = call_cluster(config, lambda clients: start_empty(clients.cells[cell_index].ledger))
+    print_nodes(config.select_cell(cell_index), status)
+    if not all(status.nodes):
+        print("Not every node answered. Start `rollex ledger` on all three, then repeat this.")
+        raise typer.Exit(1)
+    if any(node and node.last_index for node in status.nodes):
+        print("A node has a log, so this has no effect.")
         raise typer.Exit(1)
 
 

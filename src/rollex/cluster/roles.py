@@ -4,6 +4,7 @@ A role's modules are imported inside its function, so that no process loads anot
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -16,6 +17,7 @@ from rollex.cluster.clients import Clients, create_clients, create_store_probe, 
 from rollex.cluster.config.credentials import (
     Credential,
     create_signer_loader,
+    load_cell_id,
     load_client_context,
     load_public_context,
     load_secret,
@@ -29,6 +31,8 @@ from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.cluster.upgrades import check_directory_is_prepared
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.replica_protocol import WITNESS_ROLES
+from rollex.ledger.client.witness import Witness
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import UnavailableError
 from rollex.protocol.queries import ReadSamples
@@ -55,6 +59,8 @@ STORE_DIRECTORY_NAME = "store"
 HEAP_BLOCKS_PER_WORKER = 250
 # A standby verifier shares its host with a ledger node or the learner.
 _CORES_PER_STANDBY_SLOT = 4
+# Several times a witness's interval between two attempts to reach a node.
+_WITNESS_WAIT_MS = 1000
 
 
 async def check_quorum(clients: CellClients) -> None:
@@ -66,6 +72,16 @@ async def log_missing_quorum(clients: CellClients) -> None:
         await check_quorum(clients)
     except UnavailableError as error:
         logger.info("waiting for a quorum: %s", error)
+
+
+def create_witness(config: Config, role: Role | None = None) -> Witness:
+    """Return this machine's witness of the cell `config.cell_index`."""
+    return Witness(
+        config.data_directory / f"witness-{load_cell_id(config).hex()}.bin",
+        config.get_own_cell().replica_addresses,
+        load_security(config, role),
+        shares_ledger_disk=config.ledger.node_index is not None,
+    )
 
 
 def run_role(
@@ -85,7 +101,11 @@ def run_role(
         async with (
             open_clients(config, role) as clients,
             serve_admin_port(config, admin_port, partial(check_health, clients.cells[cell_index])),
+            contextlib.AsyncExitStack() as stack,
         ):
+            if role in WITNESS_ROLES:
+                witness = create_witness(config.select_cell(cell_index), role)
+                await stack.enter_async_context(witness.run_in_background())
             await serve(clients)
 
     configure_logging(config.log, log_name or role)
@@ -115,6 +135,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
         load_signer=create_signer_loader(config),
         store_marker=build_store_marker(config, node_index),
         checkpoint_record_path=config.get_checkpoint_record_path(node_index),
+        witness_wait_ms=_WITNESS_WAIT_MS,
     )
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.protocol.errors import ConfigError
+from rollex.storage.unreadable_files import UnreadableFileError
 from rollex.storage.upgrade_barrier import needs_upgrade_barrier
 from rollex.storage.write_ahead_log import read_format_version
 
@@ -21,8 +22,14 @@ def check_directory_is_prepared(
     config: Config, replica_directory: Path, local_directory: Path | None = None
 ) -> None:
     """Call it before anything writes to the node. `local_directory` is that of `rollex up`."""
-    if not needs_upgrade_barrier(replica_directory, load_cell_id(config)):
-        return
+    try:
+        if not needs_upgrade_barrier(replica_directory, load_cell_id(config)):
+            return
+    except UnreadableFileError as error:
+        if error.is_disk_fault:
+            # The replica waits until it can read its files, and then repeats this check.
+            return
+        raise
     format_version = max(read_format_version(replica_directory), min(BARRIER_RELEASES))
     release, commit = BARRIER_RELEASES[min(format_version, max(BARRIER_RELEASES))]
     requirement = f'"git+file://$PWD@{commit}"'

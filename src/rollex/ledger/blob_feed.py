@@ -35,6 +35,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     # While the store is receiving the whole table: its position, and the parts received.
     table_position: int | None = None
     part_count: int = 0
+    # Live blobs that the other stores have said they lack too.
+    lost_count: int = 0
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):

@@ -18,7 +18,7 @@ def encode_frame(body: bytes) -> bytes:
     return _HEADER.pack(len(body), _compute_checksum(body)) + body
 
 
-def iterate_frames(data: bytes) -> Iterator[memoryview]:
+def iterate_frames(data: bytes | memoryview) -> Iterator[memoryview]:
     """Yield the bodies of the frames in `data`, up to the first that is torn or corrupt."""
     view, offset = memoryview(data), 0
     while offset + FRAME_HEADER_BYTES <= len(view):

@@ -1,5 +1,6 @@
 """Detects data files that were deleted while in use. Writes to such a file still succeed."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -18,3 +19,11 @@ def check_file_linked(descriptor: int, path: Path) -> None:
     """Call after a write, and before confirming it."""
     if os.fstat(descriptor).st_nlink == 0:
         raise MissingFileError(path)
+
+
+def check_same_directory(path: Path, opened: os.stat_result) -> None:
+    """Raise if `path` is no longer the directory that was `opened`, as after a late mount."""
+    with contextlib.suppress(FileNotFoundError):
+        if os.path.samestat(path.stat(), opened):
+            return
+    raise MissingFileError(path)

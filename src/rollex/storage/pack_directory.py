@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from rollex.exchange.tables import DigestMap
 from rollex.storage.disk import Disk
-from rollex.storage.missing_files import MissingFileError
+from rollex.storage.missing_files import MissingFileError, check_same_directory
 from rollex.storage.pack_file import Location, Pack, Scan, create_pack_name, find_pack_paths
 
 # A pack that holds no blob is kept this long for reuse. Overwriting a file is up to four times
@@ -54,11 +54,14 @@ class PackDirectory:
         self.packs: dict[Pack, None] = {}
         # The packs whose records a read error may hide. Each counts as in use.
         self.scan_errors: dict[Pack, OSError] = {}
+        # It blocks, and gets the keys of packs whose files are about to be renamed or deleted.
+        self.unlist_packs: Callable[[set[int]], None] = lambda _keys: None
         self._disk = disk
         self._path = path
         # (Time of release, pack), oldest first.
         self._spares: deque[tuple[float, Pack]] = deque()
         disk.create_directory(path)
+        self._directory_status = path.stat()
         pack_paths = find_pack_paths(path)
         self._sequence_numbers = itertools.count(pack_paths[-1][0] + 1 if pack_paths else 0)
         try:
@@ -84,6 +87,10 @@ class PackDirectory:
 
     def count_file_bytes(self) -> int:
         return sum(pack.file_bytes for pack in self.list_open_packs())
+
+    def list_durable_sizes(self) -> dict[int, int]:
+        """Return the least size of each file with records, by key. Any thread may call it."""
+        return {pack.key: size for pack in list(self.packs) if (size := pack.end_offset)}
 
     def find_location(self, digest: bytes) -> Location | None:
         return self.index.get_shard(digest).get(digest)
@@ -167,8 +174,9 @@ class PackDirectory:
 
     async def release_packs(self, missing_bytes: int = 0) -> None:
         """Turn packs without blobs into spares. Delete old spares, and `missing_bytes` more."""
+        packs = await self._unlist_empty_packs()
         now = time.monotonic()
-        for pack in [p for p in self.packs if p.indexed_count == 0 and p.user_count == 0]:
+        for pack in packs:
             del self.packs[pack]
             if pack.digests:
                 pack.digests.clear()
@@ -184,11 +192,16 @@ class PackDirectory:
     async def check_files(self) -> None:
         """Raise `MissingFileError` if a pack's file is gone, and OSError if that is unknown."""
         packs = list(self.packs)
+        await asyncio.to_thread(self.check_path)
         names = set(await asyncio.to_thread(os.listdir, self._path))
         for pack in packs:
             # A pack that was released meanwhile may have been renamed or deleted.
             if pack.path.name not in names and pack in self.packs:
                 raise MissingFileError(pack.path)
+
+    def check_path(self) -> None:
+        """Raise `MissingFileError` if another directory has taken this one's path. It blocks."""
+        check_same_directory(self._path, self._directory_status)
 
     async def measure_space(self) -> Space:
         return await asyncio.to_thread(self._read_space)
@@ -208,11 +221,24 @@ class PackDirectory:
         for pack in self.list_open_packs():
             self._disk.close_file(pack.descriptor)
 
+    async def _unlist_empty_packs(self) -> list[Pack]:
+        packs = [pack for pack in self.packs if pack.indexed_count == 0 and pack.user_count == 0]
+        for pack in packs:
+            pack.end_offset = 0
+        try:
+            if packs:
+                await asyncio.to_thread(self.unlist_packs, {pack.key for pack in packs})
+        except OSError as error:
+            _logger.debug("cannot release packs: %s", error)
+            return []
+        return packs
+
     def _load_packs(self, paths: list[Path]) -> None:
         for path in paths:
             self.packs[Pack(self._disk, path)] = None
         with ThreadPoolExecutor(SCAN_THREAD_COUNT) as pool:
             for pack, found in zip(self.packs, pool.map(self._scan_pack, self.packs), strict=True):
+                pack.end_offset = pack.file_bytes
                 scan = self._select_new_copies(found, lambda _: True)
                 for digest, location in scan.copies:
                     self.add_blob(digest, location)

@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from blake3 import blake3
+from crc32c import crc32c
 from msgspec import Struct
 
 from rollex.protocol.errors import RollexError
@@ -23,6 +24,7 @@ from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
 from rollex.storage.missing_files import check_file_linked
 from rollex.storage.page_cache import MAX_CACHED_READ_BYTES, PageCacheReader
+from rollex.storage.unreadable_files import list_optional_directory, report_unreadable
 from rollex.transport.frames import allocate_buffer
 
 PACK_FORMAT = 2
@@ -73,7 +75,7 @@ def create_pack_name(sequence_number: int) -> str:
 def find_pack_paths(directory: Path) -> list[tuple[int, Path]]:
     """Return the sequence number and path of each pack in `directory`, oldest first."""
     packs = []
-    for path in directory.iterdir():
+    for path in list_optional_directory(directory):
         if match := _NAME_PATTERN.fullmatch(path.name):
             if int(match[2]) != PACK_FORMAT:
                 raise RollexError(f"{path} has pack format {match[2]}; expected {PACK_FORMAT}")
@@ -81,11 +83,26 @@ def find_pack_paths(directory: Path) -> list[tuple[int, Path]]:
     return sorted(packs)
 
 
+def read_pack_sizes(directory: Path) -> dict[int, int]:
+    """Return the size of each pack's file, by `Pack.key`."""
+    sizes: dict[int, int] = {}
+    for _, path in find_pack_paths(directory):
+        with contextlib.suppress(FileNotFoundError), report_unreadable(path):
+            sizes[_compute_key(path)] = path.stat().st_size
+    return sizes
+
+
+def _compute_key(path: Path) -> int:
+    """Return the sequence number, and a few bits that differ if that number is used again."""
+    return int(path.name.partition("-")[0]) << 16 | crc32c(path.name.encode()) & 0xFFFF
+
+
 class Pack:
     """An open pack file. Its methods block; the counters belong to the event loop."""
 
     def __init__(self, disk: Disk, path: Path) -> None:
         self.path = path
+        self.key = _compute_key(path)
         self.descriptor = disk.open_file(path)
         # A recycled file is larger than its records.
         self.file_bytes = os.fstat(self.descriptor).st_size

@@ -2,20 +2,40 @@
 
 import contextlib
 import logging
+import tempfile
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from rollex.consensus.durability import DurableState, Replay, Write
-from rollex.consensus.log import Snapshot
+from rollex.consensus.log import GENERATION_SIZE, Log, Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
 from rollex.storage.marker import MarkerFile
-from rollex.storage.missing_files import FILE_CHECK_INTERVAL_S, MissingFileError
+from rollex.storage.missing_files import (
+    FILE_CHECK_INTERVAL_S,
+    MissingFileError,
+    check_same_directory,
+)
 from rollex.storage.snapshot_files import SnapshotFiles
+from rollex.storage.unreadable_files import report_unreadable
 from rollex.storage.write_ahead_log import WriteAheadLog
 
+_LEDGER_ID_BYTES = 8
+
 _logger = logging.getLogger(__name__)
+
+
+def move_log_away(directory: Path) -> Path:
+    """Return the new path of a replica's `directory`, which no process may be using."""
+    try:
+        with lock_directory(directory):
+            path = directory.rename(tempfile.mkdtemp(prefix="discarded-", dir=directory.parent))
+        Disk().sync_directory(directory.parent)
+    except OSError as error:
+        raise RollexError(f"cannot move {directory} away: {error}") from error
+    return path
 
 
 class ReplicaStorage:
@@ -24,8 +44,11 @@ class ReplicaStorage:
     def __init__(self, directory: Path, marker_path: Path, cluster_id: bytes, disk: Disk) -> None:
         if marker_path.resolve().is_relative_to(directory.resolve()):
             raise RollexError(f"marker {marker_path} must be outside the directory {directory}")
-        self._lock = contextlib.ExitStack()
-        self._lock.enter_context(lock_directory(directory, disk))
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(lock_directory(directory, disk))
+            with report_unreadable(directory):
+                self._directory_status = directory.stat()
+            self._lock = stack.pop_all()
         self.snapshots = SnapshotFiles(directory, disk)
         self._directory = directory
         self._disk = disk
@@ -39,16 +62,35 @@ class ReplicaStorage:
         """The snapshot that the last write has named. It does not block."""
         return self._snapshot
 
-    def load_state(self, *, is_store_lost: bool = False) -> tuple[DurableState, list[bytes]]:
-        """Return the state and its snapshot's chunks. Damage gives a state that is not current."""
-        replay = Replay(self._marker.read_marker())
+    @property
+    def damaged_paths(self) -> list[Path]:
+        return self._log.damaged_paths
+
+    def load_state(
+        self, *, is_store_lost: bool = False, other_marker_paths: Iterable[Path] = ()
+    ) -> tuple[DurableState, list[bytes]]:
+        """Return the state and its snapshot's chunks. Damage gives a state that is not current.
+
+        A read error raises `UnreadableFileError`. If the marker is that of another ledger, it is
+        deleted together with `other_marker_paths`.
+        """
+        marker, suffix = self._marker.read_marker_and_suffix()
+        replay = Replay(marker)
         self._log.replay_records(replay)
-        state = replay.build_state()
+        state, marked_ledger_id = replay.build_state(), int.from_bytes(suffix, "little")
+        if not replay.has_marked_record and _has_other_ledger(state, marked_ledger_id):
+            # That ledger was founded on empty directories, as on unmounted volumes.
+            for path in other_marker_paths:
+                path.unlink(missing_ok=True)
+            self._marker.delete_marker()
+            replay.marker = None
+            state = replay.build_state()
         try:
             chunks = self.snapshots.read_chunks(state.snapshot)
         except CorruptDataError as error:
             _logger.error("starting with an empty log: %s", error)
-            state, chunks = DurableState(state.term, state.voted_for), []
+            has_witness, chunks = state.has_witness, []
+            state = DurableState(state.term, state.voted_for, has_witness=has_witness)
         state.is_current &= not is_store_lost
         if replay.has_marked_record and not state.is_current:
             # Otherwise a half-recovered disk could pass for a current one at the next start.
@@ -64,7 +106,9 @@ class ReplicaStorage:
             self.snapshots.write_snapshot(snapshot.index, write.snapshot_chunks)
         name = self._log.append_record(write.record)
         if write.is_disk_current:
-            self._marker.write_marker(name)
+            # A disk from before a restore is older than the marker, and must count as lost.
+            ledger_id = write.ledger_id if snapshot.term < GENERATION_SIZE else 0
+            self._marker.write_marker(name, ledger_id.to_bytes(_LEDGER_ID_BYTES, "little"))
         if snapshot == self._snapshot:
             return []
         obsolete_paths = self.snapshots.list_older_paths(snapshot)
@@ -79,6 +123,10 @@ class ReplicaStorage:
             except OSError as error:
                 _logger.warning("cannot delete %s: %s", path, error)
 
+    def check_directory(self) -> None:
+        """Raise if another directory has taken this one's path. Any thread may call it."""
+        check_same_directory(self._directory, self._directory_status)
+
     def close(self) -> None:
         self._log.close()
         self._marker.close()
@@ -86,10 +134,18 @@ class ReplicaStorage:
 
     def _check_files(self) -> None:
         """Raise unless every file that the last record depends on still exists."""
+        self.check_directory()
         paths = self._log.list_paths()
         if self._snapshot.chunk_count:
             paths.append(self.snapshots.get_path(self._snapshot.index))
         for path in paths:
-            if not path.exists():
-                raise MissingFileError(path)
+            try:
+                path.stat()
+            except FileNotFoundError:
+                raise MissingFileError(path) from None
         self._next_check_at = time.monotonic() + FILE_CHECK_INTERVAL_S
+
+
+def _has_other_ledger(state: DurableState, ledger_id: int) -> bool:
+    log = Log(state.snapshot, state.entries[:1])
+    return log.last_index > 0 and ledger_id not in (0, log.ledger_id)

@@ -7,6 +7,7 @@ from rollex.consensus.log import Snapshot
 from rollex.protocol.errors import CorruptDataError
 from rollex.storage.disk import Disk
 from rollex.storage.framing import FRAME_HEADER_BYTES, encode_frame, iterate_frames
+from rollex.storage.unreadable_files import report_unreadable
 
 # The size of every chunk but the last.
 CHUNK_BYTES = 2**20
@@ -50,14 +51,14 @@ class SnapshotFiles:
         return chunk_count
 
     def read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes:
-        """Raise `CorruptDataError` unless the chunk is readable and intact."""
+        """Raise `CorruptDataError` if the chunk is absent or damaged, or `UnreadableFileError`."""
         path = self.get_path(snapshot.index)
         try:
-            with path.open("rb", buffering=0) as file:
+            with report_unreadable(path), path.open("rb") as file:
                 has_known_format = file.read(len(_FORMAT_FRAME)) == _FORMAT_FRAME
                 file.seek(len(_FORMAT_FRAME) + chunk_index * _FRAME_BYTES)
                 chunk = next(iterate_frames(file.read(_FRAME_BYTES)), None)
-        except OSError as error:
+        except FileNotFoundError as error:
             raise CorruptDataError(f"cannot read {path}: {error}") from error
         if chunk is None or not has_known_format:
             raise CorruptDataError(f"chunk {chunk_index} of {path} fails its checksum")

@@ -4,6 +4,7 @@ import json
 import shutil
 
 from rollex import connect_learner
+from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.roles import build_store_marker
@@ -22,10 +23,16 @@ from tests.support.scenario import poll_until
 
 async def copy_root_disks(cluster, directory, *, is_rollback):
     names = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
-    for name in names:
+    server_names = ["gateway-0", "verifier-0"]
+    for name in server_names + names:
         await cluster.stop_process(name)
+    # After a reboot, and without the servers' files, nothing shows that all three disks are old.
+    pattern = f"witness-{load_cell_id(cluster.config).hex()}.bin"
+    for path in [*cluster.config.data_directory.rglob(pattern)] if is_rollback else ():
+        path.unlink()
+    for name in server_names:
+        cluster.start_process(name)
     for index, name in enumerate(names):
-        # After a reboot, no node can tell that all three disks are old.
         cluster.get_marker_path(index).unlink(missing_ok=True)
         build_store_marker(cluster.config, index).path.unlink(missing_ok=True)
         paths = [cluster.get_data_directory(name), directory / name]

@@ -12,6 +12,8 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.transport.server import RpcServer
 from tests.support.stores import SECURITY
 
+METHODS = (Method.GET_NODE_STATUS, Method.TRUST_DISK)
+
 
 @pytest.mark.parametrize("dropped_count", [0, 2])
 async def test_recover_waits_for_a_busy_node(dropped_count):
@@ -25,7 +27,7 @@ async def test_recover_waits_for_a_busy_node(dropped_count):
         status = msgspec.msgpack.encode(NodeStatus(0, "recovering"))
         asyncio.get_running_loop().call_later(1.8, request.reply, status)
 
-    with contextlib.closing(RpcServer(SECURITY, {Method.TRUST_DISK: answer_late})) as server:
+    with contextlib.closing(RpcServer(SECURITY, dict.fromkeys(METHODS, answer_late))) as server:
         client = LedgerClient([await server.listen("127.0.0.1:0")], SECURITY)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(client.close)
@@ -34,7 +36,7 @@ async def test_recover_waits_for_a_busy_node(dropped_count):
 
 async def test_recover_waits_for_a_node_that_does_not_listen_yet():
     status = NodeStatus(0, "recovering")
-    handlers = {Method.TRUST_DISK: lambda request: request.reply(msgspec.msgpack.encode(status))}
+    handlers = dict.fromkeys(METHODS, lambda request: request.reply(msgspec.msgpack.encode(status)))
     with (
         contextlib.closing(PortReservations()) as ports,
         contextlib.closing(RpcServer(SECURITY, handlers)) as server,

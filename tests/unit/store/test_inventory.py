@@ -356,3 +356,23 @@ def test_table_arrives_in_parts_and_deletes_nothing_before_the_last(fault, monke
     assert node.poll_feed(5) == [digests[8]]
     node.poll_feed(6)
     assert node.inventory.missing_count == 9
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_blob_that_no_store_has_counts_as_lost_unless_it_is_deleted(is_deleted: bool) -> None:
+    node = Node()
+    node.register_store()
+    node.table.pin(A, 1)
+
+    def count_lost_blobs(now_s: int) -> int:
+        node.poll_feed(now_s * 1000, now_s)
+        digests = node.inventory.take_repairs(now_s + 2)
+        node.inventory.finish_repairs(digests, digests, now_s)
+        return node.inventory.create_feed_request().lost_count
+
+    assert count_lost_blobs(1) == 0
+    if is_deleted:
+        node.table.unpin(A, 0, retain=False)
+    assert count_lost_blobs(11) == (0 if is_deleted else 1)
+    node.inventory.record_copies([A])
+    assert count_lost_blobs(21) == 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import shutil
 
 import pytest
@@ -54,18 +55,20 @@ async def test_write_to_a_deleted_pack_is_not_confirmed(tmp_path):
             pack.append_record([hash_blob(b"second")])
 
 
-async def test_store_whose_pack_is_deleted_exits_and_counts_as_lost(tmp_path):
+async def test_store_whose_pack_is_deleted_exits_and_counts_as_lost(tmp_path, caplog):
+    caplog.set_level(logging.INFO)
     path = tmp_path / "store"
     with contextlib.closing(PackDirectory(Disk(), path)) as directory:
         pack = await directory.open_pack(reserve_share=0)
         pack.append_record([hash_blob(b"payload")])
     marker = StoreMarker(path, tmp_path / "marker")
+    marker.advance_counter(Disk(), dict, is_store_current=True)
     with listen_silently() as address:
         options = StoreOptions(
             0, path, "127.0.0.1:0", [address] * 3, [address] * 3, SECURITY, marker
         )
         store = asyncio.create_task(run_store(options))
-        await wait_until(marker.read_condition)
+        await wait_until(lambda: "serving 1 blobs" in caplog.text)
         pack.path.unlink()
         with pytest.raises(RollexError, match="was deleted"):
             await asyncio.wait_for(store, 30)

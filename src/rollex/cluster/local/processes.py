@@ -36,7 +36,7 @@ from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, build_replica_options, build_store_marker
 from rollex.cluster.upgrades import check_directory_is_prepared
-from rollex.ledger.client.replica_protocol import BARRIER_REASON, LOST_DISKS_REASON
+from rollex.ledger.client.replica_protocol import BARRIER_REASON, LOST_DISKS_REASON, NO_LOG_REASON
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
@@ -146,12 +146,11 @@ class LocalCluster:
                 return
             except UnavailableError:
                 self.check_processes()
-                if self._is_restarted and deadline_s < math.inf and await self._has_lost_disks():
+                may_wait = self._is_restarted and deadline_s < math.inf
+                if may_wait and (reason := await self._find_lost_disks_reason()):
                     # The recovery reads from the running nodes.
                     deadline_s = math.inf
-                    _logger.warning(
-                        "%s with `--config %s` while this runs", LOST_DISKS_REASON, self.directory
-                    )
+                    _logger.warning("%s with `--config %s` while this runs", reason, self.directory)
                 if asyncio.get_running_loop().time() > deadline_s:
                     raise
 
@@ -254,9 +253,10 @@ class LocalCluster:
         log_path = self.processes[name].log_path
         return log_path.read_text(errors="replace") if log_path and log_path.exists() else ""
 
-    async def _has_lost_disks(self) -> bool:
+    async def _find_lost_disks_reason(self) -> str | None:
         cells = [await cell.ledger.get_node_statuses() for cell in self.clients.cells]
-        return any(n and n.waiting_reason == LOST_DISKS_REASON for nodes in cells for n in nodes)
+        reasons = (node.waiting_reason for nodes in cells for node in nodes if node)
+        return next((each for each in reasons if each in (LOST_DISKS_REASON, NO_LOG_REASON)), None)
 
     async def _wait_for_stores(self) -> None:
         """A store registers only after the election. Until two have, `rollex status` fails."""

@@ -17,6 +17,7 @@ from msgspec import Struct
 from rollex.exchange.blobs import is_receipt_revoked
 from rollex.exchange.tables import DigestMap
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, TableAssembler, split_digests
+from rollex.ledger.blobstore.lost_blobs import LostBlobs
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH, DigestSchedule
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
 from rollex.protocol.envelopes import check_same_run
@@ -89,6 +90,7 @@ class Inventory:
         self.missing_count = 0
         # Those that have been missing for OVERDUE_DELAY_S, unless no peer has them either.
         self.overdue_count = 0
+        self.lost_blobs = LostBlobs()
         # Those that have had no verified copy since the check began. Only the pinned ones delay
         # the node's vote, but the node is not repaired until it has all.
         self._unrepaired_count = 0
@@ -141,6 +143,7 @@ class Inventory:
             self.is_registered,
             disk_bytes,
             self.overdue_count,
+            lost_count=len(self.lost_blobs),
         )
         return self._assembler.request_next_part(request)
 
@@ -234,7 +237,7 @@ class Inventory:
                 and (batch := self._repairs[is_pinned].pop_batch(now_s, max_count - len(digests)))
             ):
                 check_count += len(batch)
-                digests += self._find_missing(batch)
+                digests += self._select_missing(batch)
         return list(dict.fromkeys(digests))
 
     def finish_repairs(
@@ -246,7 +249,7 @@ class Inventory:
         and usually the peers have applied a deletion that this node has not.
         """
         retries: dict[tuple[bool, float], list[bytes]] = {}
-        for digest, record in self._find_missing(digests).items():
+        for digest, record in self._select_missing(digests).items():
             delay_s = REPAIR_RETRY_DELAY_S
             if digest in absent_digests:
                 delay_s = ABSENT_RETRY_DELAY_S
@@ -255,6 +258,7 @@ class Inventory:
                 self._add_to_missing_counts(record, 1)
                 record.overdue_at_s = math.inf
                 self._set_overdue(record, False)
+                self.lost_blobs.record_absence(digest, self._time_ms, self._commit_time_ms)
             retries.setdefault((record.is_pinned, delay_s), []).append(digest)
         for (is_pinned, delay_s), retried_digests in retries.items():
             self._repairs[is_pinned].add_digests(now_s + delay_s, retried_digests)
@@ -307,6 +311,12 @@ class Inventory:
             and record.is_live
             and not record.is_verified
         }
+
+    def _select_missing(self, digests: Collection[bytes]) -> dict[bytes, _BlobRecord]:
+        """Like `_find_missing`, for a repair. The others no longer count as lost."""
+        missing = self._find_missing(digests)
+        self.lost_blobs.remove_digests(digest for digest in digests if digest not in missing)
+        return missing
 
     def _remove_live(self, digests: list[bytes], revocation_times_ms: dict[bytes, int]) -> None:
         for digest in digests:

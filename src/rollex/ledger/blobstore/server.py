@@ -65,6 +65,7 @@ _DISK_FAULT = Gauge("rollex_store_disk_fault", "1 while the store's writes hang 
 _BLOBS = Gauge("rollex_store_blobs", "Blobs in the index.")
 _MISSING_BLOBS = Gauge("rollex_store_missing_blobs", "Live blobs without a verified local copy.")
 _OVERDUE_BLOBS = Gauge("rollex_store_overdue_blobs", "Those that have been missing for too long.")
+_LOST_BLOBS = Gauge("rollex_store_lost_blobs", "Those that the other stores lack too.")
 _UNLISTED_PACKS = Gauge("rollex_store_unlisted_packs", "Packs whose records a read error hides.")
 _BLOB_BYTES = Gauge("rollex_store_blob_bytes", "Size of the blobs in the index.")
 _DISK_BYTES = Gauge("rollex_store_disk_bytes", "Size of the pack files, spares included.")
@@ -86,13 +87,23 @@ class StoreOptions:
 async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     """Run the store until cancelled. No other process may use `options.directory`."""
     disk = disk or SynchronousDisk()
-    open_directory = partial(asyncio.to_thread, PackDirectory, disk, options.directory)
+    open_directory = partial(asyncio.to_thread, _open_directory, options, disk)
     directory: PackDirectory = await retry_disk_call(open_directory, f"open {options.directory}")
     with contextlib.closing(directory):
         store = _Store(options, directory)
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
         await store.run(disk)
+
+
+def _open_directory(options: StoreOptions, disk: Disk) -> PackDirectory:
+    if (marker := options.marker) is None:
+        return PackDirectory(disk, options.directory)
+    marker.check_packs()
+    marker.record_rollback(disk)
+    directory = PackDirectory(disk, options.directory)
+    directory.unlist_packs = partial(marker.unlist_packs, disk)
+    return directory
 
 
 class _Store:
@@ -118,6 +129,7 @@ class _Store:
         self._maintenance_writer = PackWriter(directory, "maintenance", reserve_share=0.5)
         # The marker is written even while the store is idle.
         self._marker_monitor = WriteMonitor()
+        self._has_registered = asyncio.Event()
 
     async def run(self, disk: Disk) -> None:
         options = self._options
@@ -154,7 +166,10 @@ class _Store:
         except* RollexError as group:
             if options.marker is not None and group.subgroup(MissingFileError):
                 # The whole node then recovers, and so does not vote before the repair has ended.
-                options.marker.record_loss(disk)
+                # A directory that was mounted over this one has lost nothing.
+                with contextlib.suppress(MissingFileError, OSError):
+                    self._directory.check_path()
+                    options.marker.record_loss(disk)
             raise group.exceptions[0] from None
         finally:
             server.close()
@@ -249,6 +264,8 @@ class _Store:
         self._ledger_time_ms = update.time_ms
         for _ in inventory.apply_update_in_steps(update, time.monotonic()):
             await asyncio.sleep(0)
+        if inventory.is_registered:
+            self._has_registered.set()
         if self._directory.scan_errors and inventory.may_discard_unlisted:
             _logger.info("repair has replaced every needed blob of the unreadable records")
             for pack in list(self._directory.scan_errors):
@@ -284,15 +301,19 @@ class _Store:
                 await self._directory.check_files()
 
     async def _maintain_marker(self, marker: StoreMarker, disk: Disk) -> None:
+        def advance_counter(has_written: bool, is_current: bool) -> None:
+            self._directory.check_path()
+            if has_written and (condition := marker.read_condition()) and condition.is_lost:
+                raise RollexError(f"{self._options.directory} was replaced; restart to repair it")
+            list_packs = self._directory.list_durable_sizes
+            marker.advance_counter(disk, list_packs, is_store_current=is_current)
+
+        await self._has_registered.wait()
         has_written = False
         while True:
             self._marker_monitor.record_start()
-            condition = await asyncio.to_thread(marker.read_condition)
-            if has_written and condition and condition.is_lost:
-                raise RollexError(f"{self._options.directory} was replaced; restart to repair it")
             try:
-                is_current = self._inventory.is_current
-                await asyncio.to_thread(marker.advance_counter, disk, is_store_current=is_current)
+                await asyncio.to_thread(advance_counter, has_written, self._inventory.is_current)
             except OSError as error:
                 self._marker_monitor.record_result(error)
             else:
@@ -318,6 +339,7 @@ class _Store:
         _DISK_FAULT.set_function(lambda: self._find_disk_fault() is not None)
         _MISSING_BLOBS.set_function(lambda: self._inventory.missing_count)
         _OVERDUE_BLOBS.set_function(lambda: self._inventory.overdue_count)
+        _LOST_BLOBS.set_function(lambda: len(self._inventory.lost_blobs))
         _BLOBS.set_function(lambda: len(directory.index))
         _UNLISTED_PACKS.set_function(lambda: len(directory.scan_errors))
         _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))

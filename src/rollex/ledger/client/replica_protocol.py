@@ -2,10 +2,13 @@
 
 import struct
 from enum import IntEnum, StrEnum
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from rollex.consensus.witnesses import CommitPoint
 from rollex.protocol.limits import Natural
+from rollex.protocol.roles import Role
 
 MAX_REQUEST_BYTES = 16 * 2**20
 # A long poll is a series of requests that each wait at most this long. That bounds the delay after
@@ -27,6 +30,7 @@ class Method(IntEnum):
     SUBMIT = 1
     QUERY = 2
     GET_NODE_STATUS = 3
+    # Like START_EMPTY, it takes a `RecoveryPermission` and gives the node's status.
     TRUST_DISK = 4
     PEER_MESSAGE = 5
     # The node's index, and the recent checksums of its state by log index.
@@ -40,6 +44,9 @@ class Method(IntEnum):
     # A leader proposes the entry. Every node replies with its status.
     SET_BARRIER = 13
     CLEAR_BARRIER = 14
+    START_EMPTY = 15
+    # Takes a witness's `CommitPoints`, and gives a `WitnessReply`.
+    REPORT_COMMIT_POINTS = 16
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.
@@ -59,15 +66,34 @@ KEPT_BLOBS_REASON = (
 )
 STORE_BEHIND_REASON = "its blob store lacks blobs that another store has; check its link and disk"
 STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
-# Each is a `waiting_reason` that only the operator can end.
+# Each is a `waiting_reason` that needs the operator.
 LOST_DISKS_REASON = (
     "fewer than two ledger nodes have intact data, so continuing could roll the run back; put the "
     "lost disks back, or run `rollex ledger recover --from-survivor`"
+)
+NO_LOG_REASON = (
+    "fewer than two ledger nodes have intact data: all three logs are empty, although this cell "
+    "has had one; put the lost disks back, restore a backup, or run `rollex ledger recover "
+    "--start-empty`"
+)
+TWO_LEDGERS_REASON = (
+    "the nodes have the logs of two ledgers, as after a start on unmounted volumes; put back the "
+    "disks of the one to keep, and move the other's directories away"
+)
+WITNESS_REASON = (
+    "after a reboot, the ledger waits for a gateway or verifier to report how far the run has "
+    "come; start one or, only if none is left, run `rollex ledger recover --trust-disk`"
+)
+RESUMED_ROLLBACK_REASON = (
+    "a server has seen entries that the ledger lacks, so it has resumed from old disks; put the "
+    "newer disks back, or give the run a new ID by restoring a new backup"
 )
 BARRIER_REASON = (
     "the ledger has stopped at the upgrade barrier; start it with the next release, or run "
     "`rollex ledger prepare-upgrade --cancel`"
 )
+# Those of them that stop the whole cell.
+RECOVERY_REASONS = (LOST_DISKS_REASON, NO_LOG_REASON, TWO_LEDGERS_REASON, WITNESS_REASON)
 
 
 class BarrierState(StrEnum):
@@ -75,6 +101,27 @@ class BarrierState(StrEnum):
     APPLIED = "applied"
     # The node's directory is one that the next release opens.
     PREPARED = "prepared"
+
+
+WITNESS_ROLES = (Role.GATEWAY, Role.VERIFIER, Role.LEARNER)
+# A witness has one for each of the latest ledger IDs that it has seen.
+MAX_COMMIT_POINTS = 16
+CommitPoints = Annotated[list[CommitPoint], Meta(max_length=MAX_COMMIT_POINTS)]
+
+
+class WitnessReply(Struct, array_like=True):
+    commit_point: CommitPoint | None
+    # Whether the ledger has resumed without one of the reported points.
+    is_rolled_back: bool
+
+
+class RecoveryPermission(Struct, array_like=True):
+    """It has no effect on another process than `process_id`, or after that `uptime_s`."""
+
+    # The nodes that have answered the operator's command.
+    node_indexes: list[int]
+    process_id: int
+    max_uptime_s: float
 
 
 class FileRead(Struct, array_like=True):
@@ -125,6 +172,8 @@ class NodeStatus(Struct, frozen=True):
     overdue_blob_count: int = 0
     # None for a node of 0.7.0, and for one that answers only status requests.
     barrier_state: BarrierState | None = None
+    # The live blobs that all three stores lack. A follower that lags also counts deleted ones.
+    lost_blob_count: int = 0
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""

@@ -25,6 +25,7 @@ from rollex.ledger.client.replica_protocol import (
     FileRead,
     Method,
     NodeStatus,
+    RecoveryPermission,
 )
 from rollex.protocol.commands import Command, DrainChecks
 from rollex.protocol.decoding import decode_message
@@ -137,16 +138,11 @@ class LedgerClient:
 
         If one of their disks is old, this loses what only the unreachable node still holds.
         """
-        statuses: list[NodeStatus | None] = [None] * len(self._nodes)
-        next_attempt_at = time.monotonic()
-        for _ in range(MAX_TRUST_DISK_ATTEMPTS):
-            await asyncio.sleep(next_attempt_at - time.monotonic())
-            next_attempt_at = time.monotonic() + TRUST_DISK_RETRY_INTERVAL_S
-            replies = await self._call_every_node(Method.TRUST_DISK, TRUST_DISK_TIMEOUT_S)
-            statuses = [new or old for new, old in zip(replies, statuses, strict=True)]
-            if 2 * statuses.count(None) < len(statuses):
-                break
-        return statuses
+        return await self._permit_recovery(Method.TRUST_DISK, len(self._nodes) // 2 + 1)
+
+    async def start_empty(self) -> list[NodeStatus | None]:
+        """Let the nodes found a new ledger if all their logs are empty."""
+        return await self._permit_recovery(Method.START_EMPTY, len(self._nodes))
 
     async def request_barrier(self) -> list[NodeStatus | None]:
         """Ask the leader once to stop at the upgrade barrier, and return every node's status."""
@@ -334,6 +330,36 @@ class LedgerClient:
                     return node
             await backoff.sleep()
 
+    async def _permit_recovery(self, method: Method, node_count: int) -> list[NodeStatus | None]:
+        """Send `method` only to `node_count` or more nodes that have just answered together."""
+        next_attempt_at = time.monotonic()
+        for _ in range(MAX_TRUST_DISK_ATTEMPTS):
+            await asyncio.sleep(next_attempt_at - time.monotonic())
+            next_attempt_at = time.monotonic() + TRUST_DISK_RETRY_INTERVAL_S
+            statuses = await self._call_every_node(Method.GET_NODE_STATUS, TRUST_DISK_TIMEOUT_S)
+            # A diverged node answers no peer.
+            statuses = [each if each and each.role != "diverged" else None for each in statuses]
+            if len(indexes := [i for i, each in enumerate(statuses) if each]) >= node_count:
+                statuses = await asyncio.gather(
+                    *(self._send_permission(method, indexes, status) for status in statuses)
+                )
+                if sum(map(bool, statuses)) >= node_count:
+                    break
+        return statuses
+
+    async def _send_permission(
+        self, method: Method, node_indexes: list[int], status: NodeStatus | None
+    ) -> NodeStatus | None:
+        if status is None:
+            return None
+        # The status may have waited for another node's timeout, and this call has its own.
+        max_uptime_s = status.uptime_s + 2 * TRUST_DISK_TIMEOUT_S
+        permission = RecoveryPermission(node_indexes, status.process_id, max_uptime_s)
+        node, body = self._nodes[status.node_index], msgspec.msgpack.encode(permission)
+        with contextlib.suppress(RefusedError):
+            return await self._request_status(node, method, TRUST_DISK_TIMEOUT_S, body)
+        return None
+
     async def _call_every_node(
         self, method: Method, timeout_s: float = STATUS_TIMEOUT_S
     ) -> list[NodeStatus | None]:
@@ -348,10 +374,14 @@ class LedgerClient:
         return statuses
 
     async def _request_status(
-        self, node: RpcClient, method: Method, timeout_s: float = STATUS_TIMEOUT_S
+        self,
+        node: RpcClient,
+        method: Method,
+        timeout_s: float = STATUS_TIMEOUT_S,
+        body: bytes = b"",
     ) -> NodeStatus | None:
         try:
-            reply = await node.call(method, timeout_s=timeout_s)
+            reply = await node.call(method, body, timeout_s=timeout_s)
         except UnavailableError:
             self._node_conditions[node.address] = "no reply"
             return None

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from rollex.ledger.client.replica_protocol import DONE, Method
+from rollex.ledger.client.replica_protocol import DONE, WITNESS_ROLES, Method
 from rollex.ledger.replica.calls import Responder
 from rollex.protocol import queries
 from rollex.protocol.blobs import DIGEST_BYTES
@@ -21,7 +21,7 @@ from rollex.protocol.signing import Signer
 
 ROLES_BY_METHOD: dict[int, tuple[Role, ...]] = dict.fromkeys(
     (Method.SUBMIT, Method.QUERY, Method.GET_NODE_STATUS), LIMITED_ROLES
-)
+) | {Method.REPORT_COMMIT_POINTS: WITNESS_ROLES}
 
 _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.GetPosition: LIMITED_ROLES,

@@ -1,6 +1,7 @@
 """Serves the replica's own files, from which a backup rebuilds its state, and stores its record."""
 
 import asyncio
+import os
 from pathlib import Path
 
 import msgspec
@@ -37,7 +38,12 @@ def _write_file(path: Path, data: bytes) -> None:
 
 
 def _list_files(directory: Path) -> list[str]:
-    return [str(path.relative_to(directory)) for path in directory.rglob("*") if path.is_file()]
+    """A listing that omitted a file would pass for an older log."""
+    try:
+        with os.scandir(directory) as entries:
+            return [entry.name for entry in entries if entry.is_file()]
+    except OSError as error:
+        raise RefusedError(Reason.UNAVAILABLE, f"cannot list {directory}: {error}") from error
 
 
 def _read_chunk(directory: Path, read: FileRead) -> bytes:

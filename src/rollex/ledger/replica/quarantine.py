@@ -15,6 +15,7 @@ from rollex.ledger.replica import metrics
 from rollex.ledger.replica.access import ROLES_BY_METHOD
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.storage.disk import Disk
+from rollex.storage.unreadable_files import read_optional_file
 from rollex.transport.security import Security
 from rollex.transport.server import Handler, RpcServer
 
@@ -24,8 +25,8 @@ _logger = logging.getLogger(__name__)
 
 
 def read_quarantine_reason(directory: Path) -> str | None:
-    path = directory / _FILE_NAME
-    return path.read_text(encoding="utf-8") if path.exists() else None
+    content = read_optional_file(directory / _FILE_NAME)
+    return None if content is None else content.decode(errors="replace")
 
 
 def write_quarantine_reason(directory: Path, disk: Disk, reason: str) -> None:

@@ -6,8 +6,10 @@ A peer that kept an earlier disk then installs the snapshot, instead of extendin
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import secrets
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -16,14 +18,17 @@ import msgspec
 from rollex.consensus.config import Config
 from rollex.consensus.durability import Record, Write
 from rollex.consensus.log import GENERATION_SIZE, MIN_SKIPPED_TERMS, Snapshot
+from rollex.consensus.recovery import PERMISSION_TIMEOUT_MS
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.replica import metrics
 from rollex.ledger.replica.access import ROLES_BY_METHOD
 from rollex.ledger.replica.peers import CALL_TIMEOUT_S, Peers
+from rollex.ledger.replica.permissions import decode_permission
 from rollex.ledger.replica.quarantine import build_status_handlers
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
+from rollex.storage.unreadable_files import read_optional_file
 from rollex.transport.security import Security
 from rollex.transport.server import Request, RpcServer
 
@@ -43,7 +48,7 @@ def write_pending_snapshot(
 
 
 def is_restore_pending(directory: Path) -> bool:
-    return (directory / _PENDING_FILE_NAME).exists()
+    return read_optional_file(directory / _PENDING_FILE_NAME) is not None
 
 
 async def complete_pending_restore(
@@ -53,8 +58,8 @@ async def complete_pending_restore(
     listen_address: str,
     replica_addresses: Sequence[str],
     security: Security,
-) -> bool:
-    """Return whether the operator allowed the restore to complete without one peer."""
+) -> list[int] | None:
+    """Return the peers that answered, if the operator let the restore complete without one."""
     durable, chunks = storage.load_state()
     if not chunks:
         raise CorruptDataError(f"the restored snapshot in {directory} is damaged; restore again")
@@ -68,25 +73,32 @@ async def complete_pending_restore(
         Disk().sync_directory(directory)
     except OSError as error:
         raise RollexError(f"cannot complete the restore in {directory}: {error}") from error
-    return len(statuses) < len(config.peer_indexes)
+    indexes = [status.node_index for status in statuses]
+    return indexes if len(indexes) < len(config.peer_indexes) else None
 
 
 async def _wait_for_peers(
     peers: Peers, config: Config, listen_address: str, security: Security
 ) -> list[NodeStatus]:
     """Serve only status requests until the peers' statuses allow the restore, and return them."""
-    is_disk_trusted = False
-    reason = _find_waiting_reason(config, [], is_disk_trusted)
+    started_at = time.monotonic()
+    trusted_indexes: set[int] = set()
+    trusted_until = -math.inf
+    reason = _find_waiting_reason(config, [], is_disk_trusted=False)
     status = NodeStatus(
         config.node_index, "recovering", waiting_reason=reason, process_id=os.getpid()
     )
 
-    def handle_trust_disk(request: Request) -> None:
-        nonlocal is_disk_trusted
-        is_disk_trusted = True
-        request.reply(msgspec.msgpack.encode(status))
+    def get_status() -> NodeStatus:
+        return msgspec.structs.replace(status, uptime_s=time.monotonic() - started_at)
 
-    handlers = build_status_handlers(lambda: status)
+    def handle_trust_disk(request: Request) -> None:
+        nonlocal trusted_indexes, trusted_until
+        trusted_indexes = {*decode_permission(request, get_status())} - {config.node_index}
+        trusted_until = time.monotonic() + PERMISSION_TIMEOUT_MS / 1000
+        request.reply(msgspec.msgpack.encode(get_status()))
+
+    handlers = build_status_handlers(get_status)
     handlers[Method.TRUST_DISK] = handle_trust_disk
     server = RpcServer(security, handlers, roles_by_method=ROLES_BY_METHOD)
     metrics.export_status(status)
@@ -94,6 +106,8 @@ async def _wait_for_peers(
         await server.listen(listen_address)
         while True:
             statuses = await peers.list_statuses(CALL_TIMEOUT_S)
+            have_answered = trusted_indexes <= {each.node_index for each in statuses}
+            is_disk_trusted = have_answered and time.monotonic() <= trusted_until
             if (reason := _find_waiting_reason(config, statuses, is_disk_trusted)) is None:
                 return statuses
             if (refusal := peers.find_refusal()) is not None:
@@ -137,5 +151,6 @@ def _write_snapshot(
     # The first entry commits a term gap, after which no earlier disk's log is accepted. Its size is
     # random, so that a disk of an earlier restore with this generation shares no entry's term.
     term = start + MIN_SKIPPED_TERMS + secrets.randbelow(GENERATION_SIZE // 2)
-    record = Record(term, None, Snapshot(index, start, time_ms, len(chunks)), index + 1, [])
+    snapshot = Snapshot(index, start, time_ms, len(chunks), ledger_id=secrets.randbits(63))
+    record = Record(term, None, snapshot, index + 1, [])
     storage.delete_files(storage.perform_write(Write(record, chunks, is_disk_current=False)))

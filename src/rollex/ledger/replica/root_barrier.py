@@ -14,7 +14,13 @@ from rollex.ledger.client.replica_protocol import NEEDS_ROOT
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.replica.calls import Call
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.queries import GetRunPosition, ReadSamples, RunPosition
+from rollex.protocol.queries import (
+    GetCellUpdate,
+    GetRunPosition,
+    GetStatus,
+    ReadSamples,
+    RunPosition,
+)
 
 # Bound the queries that one node sends to the root, with and without waiting calls.
 _MIN_INTERVAL_S = 0.01
@@ -80,6 +86,18 @@ class RootBarrier:
             await asyncio.sleep(next_read_at - time.monotonic())
             await self._has_calls.wait()
             idle_timer.cancel()
+
+    async def is_cell_unused(self) -> bool:
+        """Return whether the root has abandoned this cell, or has a run and no machine in it."""
+        cell_index = self._root_query.cell_index
+        try:
+            if cell_index in (await self._root.query(GetStatus())).abandoned_cell_indexes:
+                return True
+            update = await self._root.query(GetCellUpdate(cell_index))
+        except RefusedError:
+            return False
+        has_had_run = update.view is not None or update.series.ended_count > 0
+        return has_had_run and update.worker_count == 0 and not update.enrollments
 
     async def _synchronize_cell(self) -> bool:
         """Return whether the reconciler has brought the cell to the root's current position."""

@@ -28,6 +28,7 @@ from rollex.ledger.client.replica_protocol import (
     REQUEST_DEADLINE,
     REQUEST_HEADER,
     BarrierState,
+    CommitPoints,
     Method,
     NodeStatus,
 )
@@ -37,9 +38,15 @@ from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, che
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
 from rollex.ledger.replica.calls import Call, Responder, count_reveals
 from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.directories import NodeDirectories
 from rollex.ledger.replica.divergence import DivergenceError
 from rollex.ledger.replica.peers import Peers
+from rollex.ledger.replica.permissions import decode_permission
 from rollex.ledger.replica.persistence import Persistence
+from rollex.ledger.replica.read_errors import (
+    discard_unreadable_files,
+    wait_until_readable_or_dispensable,
+)
 from rollex.ledger.replica.restored_state import complete_pending_restore, is_restore_pending
 from rollex.ledger.replica.root_barrier import RootBarrier, needs_root_barrier
 from rollex.ledger.replica.snapshots import Snapshots
@@ -50,6 +57,7 @@ from rollex.ledger.replica.transfers import (
     has_slow_links,
 )
 from rollex.protocol.blobs import compute_digest
+from rollex.protocol.decoding import decode_message
 from rollex.protocol.envelopes import decode_submitted_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetRun, decode_query
@@ -58,6 +66,8 @@ from rollex.protocol.signing import Signer
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
 from rollex.storage.store_marker import StoreMarker
+from rollex.storage.unreadable_files import UnreadableFileError
+from rollex.storage.upgrade_barrier import needs_upgrade_barrier
 from rollex.transport.addresses import parse_address
 from rollex.transport.security import Security
 from rollex.transport.server import Handler, Request, RpcServer, ServerConnection
@@ -66,11 +76,12 @@ NODE_COUNT = 3
 TIMER_INTERVAL_S = 0.02
 TIMERS_PER_STATUS = 5
 COMPARISON_INTERVAL_S = 0.5
-STORE_CHECK_INTERVAL_S = 0.5
+UNUSED_CELL_CHECK_INTERVAL_S = 0.5
 
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
 _feed_decoder = msgspec.msgpack.Decoder(FeedRequest)
+_points_decoder = msgspec.msgpack.Decoder(CommitPoints)
 _logger = logging.getLogger(__name__)
 
 
@@ -91,6 +102,7 @@ class ReplicaOptions:
     load_signer: Callable[[], Signer] | None = None
     # Outside the node's directory, which a restore replaces.
     checkpoint_record_path: Path | None = None
+    witness_wait_ms: int = 0
 
     def __post_init__(self) -> None:
         if len(self.replica_addresses) != NODE_COUNT or not 0 <= self.node_index < NODE_COUNT:
@@ -102,6 +114,10 @@ class ReplicaOptions:
     @property
     def has_several_hosts(self) -> bool:
         return len({parse_address(address)[0] for address in self.replica_addresses}) > 1
+
+    @property
+    def config(self) -> Config:
+        return Config(self.node_index, NODE_COUNT, witness_wait_ms=self.witness_wait_ms)
 
     @property
     def marker_path(self) -> Path:
@@ -121,7 +137,27 @@ async def run_replica(
     root_barrier: RootBarrier | None = None,
 ) -> None:
     """Serve until cancelled. `leader_task` runs whenever, and only while, this node leads."""
-    disk, directory, security = disk or Disk(), options.directory, options.security
+    network = options.listen_address, options.replica_addresses, options.security
+    while True:
+        try:
+            await _run_from_disk(options, disk or Disk(), leader_task, root_barrier)
+        except UnreadableFileError as error:
+            if not error.is_disk_fault:
+                raise
+            if await wait_until_readable_or_dispensable(error, options.config, *network):
+                discard_unreadable_files(error.path, options.directory, options.store_marker)
+
+
+async def _run_from_disk(
+    options: ReplicaOptions,
+    disk: Disk,
+    leader_task: LeaderTask | None,
+    root_barrier: RootBarrier | None,
+) -> None:
+    directory, security = options.directory, options.security
+    if needs_upgrade_barrier(directory, security.cluster_id):
+        # A read error has hidden this from the role's own check, which names the steps.
+        raise RollexError(f"{directory} has the log of an earlier release; restart for the remedy")
     # The marker's name before 0.7.0. With it, two upgraded nodes resume without the third.
     with contextlib.suppress(OSError):
         name = f"{security.cluster_id.hex()}-{options.node_index}.marker"
@@ -129,14 +165,14 @@ async def run_replica(
     open_storage = partial(
         ReplicaStorage, directory, options.marker_path, security.cluster_id, disk
     )
-    is_disk_trusted = False
+    trusted_indexes = None
     if is_restore_pending(directory):
         # A storage loads its state only once, so the replica opens its own.
         with contextlib.closing(open_storage()) as storage:
-            is_disk_trusted = await complete_pending_restore(
+            trusted_indexes = await complete_pending_restore(
                 storage,
                 directory,
-                Config(options.node_index, NODE_COUNT),
+                options.config,
                 options.listen_address,
                 options.replica_addresses,
                 security,
@@ -147,7 +183,7 @@ async def run_replica(
             try:
                 async with start_applier(options.node_index) as applier:
                     replica = _Replica(options, storage, applier, leader_task, root_barrier)
-                    await replica.run(is_disk_trusted)
+                    await replica.run(trusted_indexes)
             except DivergenceError as error:
                 reason = str(error)
                 quarantine.write_quarantine_reason(directory, disk, reason)
@@ -173,12 +209,10 @@ class _Replica:
     ) -> None:
         self._options = options
         self._started_at = time.monotonic()
-        config = Config(options.node_index, NODE_COUNT)
-        store = options.store_marker.read_condition() if options.store_marker else None
-        self._store_generation = store.generation if store else None
-        durable, chunks = storage.load_state(is_store_lost=bool(store and not store.is_repaired))
-        if options.store_marker and options.store_marker.is_replaced(options.store_generation_path):
-            durable.is_current, durable.has_lost_data = False, True
+        config = options.config
+        marker, generation_path = options.store_marker, options.store_generation_path
+        self._directories = NodeDirectories(storage, marker, generation_path)
+        durable, chunks = self._directories.load_state()
         self._core = ReplicaCore(config, durable, chunks, random.SystemRandom(), _get_time_ms())
         self._node = self._core.node
         self._applier = applier
@@ -203,14 +237,16 @@ class _Replica:
         self._failure: Exception | None = None
         self._logged_condition = ""
 
-    async def run(self, is_disk_trusted: bool) -> None:
-        if is_disk_trusted and self._node.recovery is not None:
-            self._node.recovery.trust_disk()
+    async def run(self, trusted_indexes: list[int] | None) -> None:
+        if trusted_indexes is not None and self._node.recovery is not None:
+            self._node.recovery.trust_disk(trusted_indexes)
         handlers: dict[int, Handler] = {
             Method.SUBMIT: lambda request: self._handle_call(request, is_query=False),
             Method.QUERY: lambda request: self._handle_call(request, is_query=True),
             Method.GET_NODE_STATUS: self._handle_get_status,
             Method.TRUST_DISK: self._handle_trust_disk,
+            Method.START_EMPTY: self._handle_start_empty,
+            Method.REPORT_COMMIT_POINTS: self._handle_witness_report,
             Method.SET_BARRIER: partial(self._handle_barrier, is_set=True),
             Method.CLEAR_BARRIER: partial(self._handle_barrier, is_set=False),
             Method.PEER_MESSAGE: self._handle_peer_message,
@@ -239,10 +275,11 @@ class _Replica:
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._run_effects())
                 self._tasks.create_task(self._compare_checksums())
-                self._tasks.create_task(self._monitor_store_directory())
+                self._tasks.create_task(self._directories.run_checks(self._node))
                 if self._root_barrier is not None:
                     self._tasks.create_task(self._root_barrier.run(self._admit_call))
                     self._tasks.create_task(self._compare_root_links())
+                    self._tasks.create_task(self._start_unused_cell(self._root_barrier))
                 if self._options.has_several_hosts:
                     self._tasks.create_task(self._compare_speeds())
                     self._tasks.create_task(self._compare_peer_links())
@@ -308,10 +345,22 @@ class _Replica:
         request.reply(msgspec.msgpack.encode(self._build_status()))
 
     def _handle_trust_disk(self, request: Request) -> None:
+        node_indexes = decode_permission(request, self._build_status())
         if self._node.recovery is not None:
-            _logger.warning("the operator allows recovery without an unreachable peer")
-            self._node.recovery.trust_disk()
+            _logger.warning("the operator allows recovery with the disks of nodes %s", node_indexes)
+            self._node.recovery.trust_disk(node_indexes)
         self._handle_get_status(request)
+
+    def _handle_start_empty(self, request: Request) -> None:
+        decode_permission(request, self._build_status())
+        if self._node.recovery is not None:
+            _logger.warning("the operator allows a new ledger, if all three logs are empty")
+            self._node.recovery.start_empty()
+        self._handle_get_status(request)
+
+    def _handle_witness_report(self, request: Request) -> None:
+        reply = self._core.handle_witness_report(decode_message(_points_decoder, request.body))
+        request.reply(msgspec.msgpack.encode(reply))
 
     def _handle_barrier(self, request: Request, *, is_set: bool) -> None:
         self._core.propose_barrier(is_set=is_set)
@@ -355,18 +404,12 @@ class _Replica:
             await asyncio.sleep(COMPARISON_INTERVAL_S)
             self._core.comparison.compare_with_peers(await self._peers.fetch_checksums())
 
-    async def _monitor_store_directory(self) -> None:
-        while (marker := self._options.store_marker) is not None:
-            if (store := await asyncio.to_thread(marker.read_condition)) is not None:
-                if self._store_generation is None and not store.is_lost:
-                    self._store_generation = store.generation
-                if store.generation != self._store_generation:
-                    raise RollexError("the store's directory is empty or old; restart to recover")
-            if self._node.recovery is None:
-                path = self._options.store_generation_path
-                with contextlib.suppress(OSError):
-                    await asyncio.to_thread(marker.record_generation, path, Disk())
-            await asyncio.sleep(STORE_CHECK_INTERVAL_S)
+    async def _start_unused_cell(self, root_barrier: RootBarrier) -> None:
+        """A cell that was added after a restored backup has had a log, and needs none of it."""
+        while (recovery := self._node.recovery) is not None:
+            if recovery.are_all_logs_lost and await root_barrier.is_cell_unused():
+                recovery.start_empty()
+            await asyncio.sleep(UNUSED_CELL_CHECK_INTERVAL_S)
 
     async def _receive_reports(self) -> None:
         while True:
@@ -459,6 +502,7 @@ class _Replica:
             is_store_writable=not (self._core.is_store_full or self._core.store_disk_fault),
             peer_round_trip_s=self._peers.round_trip_s,
             recovery_epoch=log.find_recovery_epoch(),
+            lost_blob_count=self._core.lost_blob_count,
             barrier_state=self._get_barrier_state(),
         )
 

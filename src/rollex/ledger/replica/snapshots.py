@@ -200,7 +200,7 @@ class Snapshots:
             return None
         try:
             return self._files.read_chunk(snapshot, chunk_index)
-        except CorruptDataError as error:
+        except (CorruptDataError, OSError) as error:
             if snapshot == self._state.log.snapshot != self._corrupt_snapshot:
                 _logger.warning("replacing the snapshot: %s", error)
                 self._corrupt_snapshot = snapshot

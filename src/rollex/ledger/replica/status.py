@@ -8,8 +8,12 @@ from rollex.ledger.client.replica_protocol import (
     BARRIER_REASON,
     KEPT_BLOBS_REASON,
     LOST_DISKS_REASON,
+    NO_LOG_REASON,
+    RESUMED_ROLLBACK_REASON,
     STORE_BEHIND_REASON,
     STORE_FULL_REASON,
+    TWO_LEDGERS_REASON,
+    WITNESS_REASON,
 )
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.errors import RefusedError
@@ -46,6 +50,8 @@ def describe_waiting_reason(
         return LOST_DISKS_REASON
     if node.recovery is not None:
         return _describe_recovery(node.recovery, connected_peer_indexes)
+    if core.is_rollback_reported:
+        return RESUMED_ROLLBACK_REASON
     if core.is_applier_stalled:
         return "its state machine does not answer; it may be loading a snapshot"
     if node.leader_index is None:
@@ -68,6 +74,10 @@ def _describe_store(core: ReplicaCore) -> str | None:
 
 
 def _describe_recovery(recovery: Recovery, connected_peer_indexes: Collection[int]) -> str:
+    if recovery.are_all_logs_lost:
+        return NO_LOG_REASON
+    if recovery.has_two_ledgers:
+        return TWO_LEDGERS_REASON
     if recovery.target is None and not recovery.silent_peer_indexes:
         names = _join_indexes(recovery.lost_node_indexes)
         return f"a new cluster needs a first write to the disk of node {names}"
@@ -79,7 +89,7 @@ def _describe_recovery(recovery: Recovery, connected_peer_indexes: Collection[in
         )
     if not recovery.is_log_current:
         return f"copying the log from its peers, up to index {recovery.target.log_index}"
-    return _STORE_REASON
+    return WITNESS_REASON if recovery.is_awaiting_witness else _STORE_REASON
 
 
 def _describe_remedy(recovery: Recovery, connected_indexes: Collection[int]) -> str:
@@ -98,7 +108,7 @@ def _describe_remedy(recovery: Recovery, connected_indexes: Collection[int]) -> 
         "start a replacement or run `rollex ledger recover --trust-disk`",
         "run `rollex ledger recover --from-survivor`",
         "restore a backup",
-    )[lost_count]
+    )[max(lost_count, recovery.is_rolled_back)]
     return f"{remedy}; only if that machine is lost permanently, {last_resort}"
 
 

@@ -1,0 +1,65 @@
+"""Loads a replica's state, and checks that it and its store still have their own directories."""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+from rollex.consensus.durability import DurableState
+from rollex.consensus.node import Node
+from rollex.protocol.errors import RollexError
+from rollex.storage.disk import Disk
+from rollex.storage.replica_storage import ReplicaStorage
+from rollex.storage.store_marker import StoreMarker
+
+CHECK_INTERVAL_S = 0.5
+
+_logger = logging.getLogger(__name__)
+
+
+class NodeDirectories:
+    def __init__(
+        self, storage: ReplicaStorage, store_marker: StoreMarker | None, generation_path: Path
+    ) -> None:
+        self._storage = storage
+        self._marker = store_marker
+        self._generation_path = generation_path
+        self._store_generation: int | None = None
+
+    def load_state(self) -> tuple[DurableState, list[bytes]]:
+        """Like `ReplicaStorage.load_state`, with what the store's directory has lost."""
+        if (marker := self._marker) is None:
+            return self._storage.load_state()
+        marker.check_packs()
+        store = marker.read_condition()
+        durable, chunks = self._storage.load_state(
+            is_store_lost=bool(store and not store.is_repaired), other_marker_paths=[marker.path]
+        )
+        if marker.is_replaced(self._generation_path):
+            durable.is_current, durable.has_lost_blobs = False, True
+        if durable.has_lost_data:
+            for path in self._storage.damaged_paths:
+                _logger.error("%s is damaged, so this node's log counts as lost", path)
+        # Loading may have deleted the store's marker.
+        if store and marker.read_condition() is not None:
+            self._store_generation = store.generation
+        return durable, chunks
+
+    async def run_checks(self, node: Node) -> None:
+        """Raise `RollexError` once a directory has been replaced."""
+        while True:
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._check_directories, node.recovery is None)
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    def _check_directories(self, has_recovered: bool) -> None:
+        self._storage.check_directory()
+        if (marker := self._marker) is None:
+            return
+        if (store := marker.read_condition()) is not None:
+            if self._store_generation is None and not store.is_lost:
+                self._store_generation = store.generation
+            if store.generation != self._store_generation:
+                raise RollexError("the store's directory is empty or old; restart to recover")
+        if has_recovered:
+            marker.record_generation(self._generation_path, Disk())
