@@ -14,7 +14,7 @@ import msgspec
 
 from rollex.protocol.errors import RollexError
 from rollex.worker import supervisor
-from rollex.worker.files import is_data_directory_locked, replace_file
+from rollex.worker.files import is_data_directory_locked, replace_file, sync_directory
 from rollex.worker.status import Status
 
 PAUSE_FILE_NAME = "paused"
@@ -38,6 +38,8 @@ def request_pause(directory: Path, is_paused: bool) -> None:
             path.touch()
         else:
             path.unlink(missing_ok=True)
+        if directory.exists():
+            sync_directory(directory)
     except OSError as error:
         raise RollexError(f"cannot use the data directory {directory}: {error.strerror}") from error
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
+import os
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -17,7 +19,7 @@ from rollex.protocol.limits import Natural
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, decode_problems
 from rollex.worker.disk import TrustState
-from rollex.worker.files import replace_file
+from rollex.worker.files import sync_directory, update_small_file
 from rollex.worker.submission import Submission
 
 T = TypeVar("T")
@@ -58,7 +60,10 @@ def decode_record(decoder: "msgspec.msgpack.Decoder[T]", data: bytes) -> T:
 
 
 class DirectoryDisk:
-    """A failed write, as on a full disk, is logged, and the worker carries on from memory."""
+    """After a failed write, as on a full disk, the worker carries on from memory.
+
+    Whatever is not just a cache stays there, and is written again until it is durable.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -66,52 +71,60 @@ class DirectoryDisk:
         self._outbox_directory.mkdir(parents=True, exist_ok=True)
         self._run_name = ""
         self._unwritten: dict[int, Submission] = {}
+        self._unsynced: dict[int, Submission] = {}
+        self._unwritten_trust_states: dict[bytes, TrustState] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
+        self._sync_task: asyncio.Task[None] | None = None
         self._has_write_failed = False
 
     def load_trust_state(self, operator_key: bytes) -> TrustState | None:
         return _read_record(self._get_trust_path(operator_key), _trust_decoder)
 
     def save_trust_state(self, operator_key: bytes, state: TrustState) -> None:
-        with self._tolerate_write_error():
-            replace_file(self._get_trust_path(operator_key), encode_record(state))
+        self._unwritten_trust_states[operator_key] = state
+        self._write_trust_states()
+        if self._unwritten_trust_states:
+            self._schedule_flush()
 
     def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
-        self._run_name = run_id.hex()
-        submissions = []
+        if run_id.hex() != self._run_name:
+            self._run_name, self._unwritten, self._unsynced = run_id.hex(), {}, {}
+        submissions = dict(self._unwritten)
         for path in list(self._outbox_directory.iterdir()):
             match = _SUBMISSION_NAME.fullmatch(path.name)
             if match and match[1] != self._run_name:
                 path.unlink()
             elif match and (submission := _read_record(path, _submission_decoder)):
-                submissions.append(submission)
-        submissions.sort(key=lambda submission: submission.sample_id)
-        return _read_record(self._get_version_path(), _version_decoder) or 0, submissions
+                submissions[submission.sample_id] = submission
+        if (version := _read_record(self._get_version_path(), _version_decoder)) is None:
+            self._create_version_file()
+        return version or 0, [submissions[sample_id] for sample_id in sorted(submissions)]
 
     async def save_highest_version(self, version: int) -> None:
-        with self._tolerate_write_error():
-            await asyncio.to_thread(replace_file, self._get_version_path(), encode_record(version))
+        path, data = self._get_version_path(), encode_record(version)
+        for attempt_index in itertools.count():
+            try:
+                await asyncio.to_thread(update_small_file, path, data)
+                return
+            except OSError as error:
+                if not attempt_index:
+                    logger.warning("using no new version until %s can be written: %s", path, error)
+            await asyncio.sleep(OUTBOX_FLUSH_INTERVAL_S)
 
     def save_submission(self, submission: Submission) -> None:
         self._unwritten[submission.sample_id] = submission
-        if self._flush_timer is None:
-            loop = asyncio.get_running_loop()
-            self._flush_timer = loop.call_later(OUTBOX_FLUSH_INTERVAL_S, self.flush_outbox)
+        self._schedule_flush()
 
     def flush_outbox(self) -> None:
-        """Write the submissions that are only in memory. Call it before the process exits."""
-        if self._flush_timer is not None:
-            self._flush_timer.cancel()
-            self._flush_timer = None
-        submissions, self._unwritten = self._unwritten, {}
-        for sample_id, submission in submissions.items():
-            with self._tolerate_write_error():
-                self._outbox_directory.mkdir(parents=True, exist_ok=True)
-                self._get_submission_path(sample_id).write_bytes(encode_record(submission))
+        """Write and sync what is not durable yet. Call it before the process exits."""
+        self._write_pending_files()
+        with self._tolerate_write_error():
+            self._sync_files(list(map(self._get_submission_path, self._unsynced)))
 
     def delete_submission(self, sample_id: int) -> None:
         if self._unwritten.pop(sample_id, None):
             return
+        self._unsynced.pop(sample_id, None)
         # A file that stays is submitted again at the next start, which is harmless.
         with contextlib.suppress(OSError):
             self._get_submission_path(sample_id).unlink()
@@ -139,6 +152,72 @@ class DirectoryDisk:
         with self._tolerate_write_error():
             (self._directory / _POLICY_FILE_NAME).write_bytes(encode_record((file, data)))
 
+    def _create_version_file(self) -> None:
+        """Take its space before the weights do. On a full disk, take that of an earlier run."""
+        with self._tolerate_write_error():
+            try:
+                update_small_file(self._get_version_path(), encode_record(0))
+            except OSError:
+                for path in itertools.islice(self._directory.glob("rollex-*.version"), 1):
+                    update_small_file(path, encode_record(0))
+                    path.rename(self._get_version_path())
+
+    def _schedule_flush(self) -> None:
+        if self._flush_timer is None:
+            loop = asyncio.get_running_loop()
+            self._flush_timer = loop.call_later(OUTBOX_FLUSH_INTERVAL_S, self._flush_in_background)
+
+    def _flush_in_background(self) -> None:
+        """A slow sync delays neither the event loop nor the writes, which outlast a crash."""
+        self._flush_timer = None
+        self._write_pending_files()
+        if self._unsynced and (self._sync_task is None or self._sync_task.done()):
+            self._sync_task = asyncio.create_task(self._sync_submissions())
+        if self._unwritten or self._unwritten_trust_states:
+            self._schedule_flush()
+
+    def _write_pending_files(self) -> None:
+        self._write_trust_states()
+        for sample_id, submission in list(self._unwritten.items()):
+            path = self._get_submission_path(sample_id)
+            with self._tolerate_write_error():
+                self._outbox_directory.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(encode_record(submission))
+                self._unsynced[sample_id] = self._unwritten.pop(sample_id)
+            if sample_id in self._unwritten:
+                with contextlib.suppress(OSError):
+                    path.unlink()
+                # Trying every sample of a large outbox at each flush would stall the event loop.
+                return
+
+    def _write_trust_states(self) -> None:
+        for operator_key, state in list(self._unwritten_trust_states.items()):
+            with self._tolerate_write_error():
+                update_small_file(self._get_trust_path(operator_key), encode_record(state))
+                del self._unwritten_trust_states[operator_key]
+
+    async def _sync_submissions(self) -> None:
+        while submissions := dict(self._unsynced):
+            is_synced, paths = False, list(map(self._get_submission_path, submissions))
+            with self._tolerate_write_error():
+                await asyncio.to_thread(self._sync_files, paths)
+                is_synced, self._has_write_failed = True, False
+            for sample_id, submission in submissions.items():
+                if self._unsynced.get(sample_id) is submission:
+                    del self._unsynced[sample_id]
+                    # After a failed sync the kernel may drop the data, and a second sync succeeds.
+                    if not is_synced:
+                        self.save_submission(submission)
+
+    def _sync_files(self, paths: list[Path]) -> None:
+        for path in paths:
+            # Its sample may have been acknowledged meanwhile.
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                os.fsync(file.fileno())
+        if paths:
+            sync_directory(self._outbox_directory)
+            sync_directory(self._directory)
+
     def _get_trust_path(self, operator_key: bytes) -> Path:
         return self._directory / f"rollex-{operator_key.hex()}.trust"
 
@@ -159,8 +238,6 @@ class DirectoryDisk:
             if not self._has_write_failed:
                 logger.warning("cannot write to %s: %s", self._directory, error)
             self._has_write_failed = True
-        else:
-            self._has_write_failed = False
 
 
 def read_policy_file(directory: Path, file: StoredFile) -> bytes | None:

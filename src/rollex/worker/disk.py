@@ -27,7 +27,7 @@ class WorkerDisk(Protocol):
         """Return the highest version seen (0 if none) and the contents of the outbox."""
 
     async def save_highest_version(self, version: int) -> None:
-        """Return once `version` is durable."""
+        """Return once `version` is durable, however long the disk refuses it."""
 
     def save_submission(self, submission: Submission) -> None:
         """Add to the outbox. A crash soon after may lose the submission, but not corrupt it."""

@@ -23,9 +23,27 @@ def replace_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
             file.flush()
             os.fsync(file.fileno())
     _rename_file(temporary_path, path)
+    if is_durable:
+        sync_directory(path.parent)
+
+
+def update_small_file(path: Path, data: bytes) -> None:
+    """Replace it durably, or else overwrite it, which on most file systems needs no free space."""
+    try:
+        replace_file(path, data)
+    except OSError:
+        if not path.exists():
+            raise
+        with path.open("r+b") as file:
+            file.write(data)
+            file.truncate()
+            os.fsync(file.fileno())
+
+
+def sync_directory(path: Path) -> None:
     # Windows cannot open a directory.
-    if is_durable and os.name == "posix":
-        descriptor = os.open(path.parent, os.O_RDONLY)
+    if os.name == "posix":
+        descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
         finally:

@@ -13,7 +13,7 @@ from msgspec import Struct
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import Natural
 from rollex.weights.swarm.download_meter import DownloadMeter
-from rollex.worker.files import replace_file
+from rollex.worker.files import replace_file, update_small_file
 
 USAGE_FILE_NAME = "shared-bytes.json"
 DOWNLOADS_FILE_NAME = "downloaded-bytes.json"
@@ -71,9 +71,9 @@ class MonthlyDownloads:
 
     def save_count(self) -> None:
         if self._usage != self._saved:
-            # On a full disk, the count goes on in memory.
+            # After an error, the count goes on in memory, and the next call writes it.
             with contextlib.suppress(OSError):
-                replace_file(self._path, msgspec.json.encode(self._usage))
+                update_small_file(self._path, msgspec.json.encode(self._usage))
                 self._saved = self._usage
 
 

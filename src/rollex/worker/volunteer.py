@@ -219,7 +219,9 @@ class _Volunteer:
         self._key = key
         self._start_runner = start_runner
         self._console = console
-        self._trust = OperatorTrust(invite, DirectoryDisk(directory))
+        # It outlives each `Worker`, since it holds what could not be written yet.
+        self._disk = DirectoryDisk(directory)
+        self._trust = OperatorTrust(invite, self._disk)
         self._ssl_context = self._trust.create_ssl_context()
 
     @property
@@ -287,13 +289,12 @@ class _Volunteer:
 
     async def _run_worker(self, link: WebSocketLink, pause_executor: ThreadPoolExecutor) -> None:
         tracker = StatusTracker()
-        disk = DirectoryDisk(self._directory)
         self._worker = worker = Worker(
             self._invite,
             self._key,
             self._build_worker_options(),
             link=link,
-            disk=disk,
+            disk=self._disk,
             create_runner=partial(self._create_runner, tracker),
             create_follower=partial(self._create_follower, tracker),
             observer=tracker,
@@ -317,7 +318,7 @@ class _Volunteer:
             if memory_task.done() and not self._exit_requested.is_set():
                 memory_task.result()
         finally:
-            disk.flush_outbox()
+            self._disk.flush_outbox()
             tracker.mark_stopped()
             for task in tasks:
                 task.cancel()
