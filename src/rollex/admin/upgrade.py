@@ -74,33 +74,10 @@ async def prepare_upgrade(
     ledgers: Mapping[int, LedgerClient], max_missing_count: int, timeout_s: float
 ) -> dict[int, CellStatuses]:
     """Return each cell's statuses, in which a node that has missed the barrier is None."""
-
-    async def poll_cells(
-        is_barrier_sent: bool, describe: Callable[[CellStatuses, int], str], duration_s: float
-    ) -> tuple[dict[int, CellStatuses], str]:
-        deadline_s = asyncio.get_running_loop().time() + duration_s
-        while True:
-            # All cells stop together, so that none continues as if another had failed.
-            statuses = await asyncio.gather(
-                *(
-                    ledger.request_barrier() if is_barrier_sent else ledger.get_node_statuses()
-                    for ledger in ledgers.values()
-                )
-            )
-            cells: dict[int, CellStatuses] = dict(zip(ledgers, statuses, strict=True))
-            obstacles = "; ".join(
-                f"in cell {index}, {obstacle}"
-                for index, nodes in cells.items()
-                if (obstacle := describe(nodes, max_missing_count))
-            )
-            if not obstacles or asyncio.get_running_loop().time() > deadline_s:
-                return cells, obstacles
-            await asyncio.sleep(POLL_INTERVAL_S)
-
-    _, obstacles = await poll_cells(False, _describe_unready_cell, min(ADMIN_TIMEOUT_S, timeout_s))
-    if obstacles:
-        raise RollexError(f"this command has changed nothing: {obstacles}")
-    cells, obstacles = await poll_cells(True, _describe_unprepared_cell, timeout_s)
+    await _check_cells(ledgers, max_missing_count, timeout_s)
+    cells, obstacles = await _poll_cells(
+        ledgers, True, lambda nodes: _describe_unprepared_cell(nodes, max_missing_count), timeout_s
+    )
     if obstacles:
         raise RollexError(
             f"not every node is prepared after {timeout_s:g} s: {obstacles}. Cells may have "
@@ -136,12 +113,54 @@ async def cancel_upgrade(ledgers: Mapping[int, LedgerClient], timeout_s: float) 
                         return None
         return str(cell_index)
 
+    # If one cell has passed to the next release, the others must stay prepared to follow it.
+    await _check_cells(ledgers, 1, timeout_s)
     results = await asyncio.gather(*map(cancel_barrier, ledgers, ledgers.values()))
     if indexes := [result for result in results if result is not None]:
         raise UnavailableError(
             f"cell {' and '.join(indexes)} took no command within {timeout_s:g} s; start two of "
             f"its nodes with {get_release()}, and repeat this command"
         )
+
+
+async def _check_cells(
+    ledgers: Mapping[int, LedgerClient], max_missing_count: int, timeout_s: float
+) -> None:
+    """Raise unless every cell has a leader, and runs this release."""
+    _, obstacles = await _poll_cells(
+        ledgers,
+        False,
+        lambda nodes: _describe_unready_cell(nodes, max_missing_count),
+        min(ADMIN_TIMEOUT_S, timeout_s),
+    )
+    if obstacles:
+        raise RollexError(f"this command has changed nothing: {obstacles}")
+
+
+async def _poll_cells(
+    ledgers: Mapping[int, LedgerClient],
+    is_barrier_sent: bool,
+    describe_obstacle: Callable[[CellStatuses], str],
+    duration_s: float,
+) -> tuple[dict[int, CellStatuses], str]:
+    deadline_s = asyncio.get_running_loop().time() + duration_s
+    while True:
+        # All cells stop together, so that none continues as if another had failed.
+        statuses = await asyncio.gather(
+            *(
+                ledger.request_barrier() if is_barrier_sent else ledger.get_node_statuses()
+                for ledger in ledgers.values()
+            )
+        )
+        cells: dict[int, CellStatuses] = dict(zip(ledgers, statuses, strict=True))
+        obstacles = "; ".join(
+            f"in cell {index}, {obstacle}"
+            for index, nodes in cells.items()
+            if (obstacle := describe_obstacle(nodes))
+        )
+        if not obstacles or asyncio.get_running_loop().time() > deadline_s:
+            return cells, obstacles
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 def _describe_unready_cell(nodes: CellStatuses, max_missing_count: int) -> str:

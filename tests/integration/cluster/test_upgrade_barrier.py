@@ -168,3 +168,16 @@ async def test_abandoned_cell_that_is_gone_is_left_out(tmp_path):
         assert read_prepared_state(cluster, 0).root.abandoned_cell_indexes == [1]
         await prepare_upgrade(cluster, "--cancel")
         await cluster.create_invite()
+
+
+async def test_cancellation_that_one_cell_cannot_take_leaves_the_others_prepared(tmp_path):
+    async with LocalCluster(tmp_path, cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        await prepare_upgrade(cluster)
+        for node_index in (3, 4):
+            await cluster.stop_process(f"ledger-{node_index}", signal.SIGKILL)
+
+        result = await prepare_upgrade(cluster, "--cancel", "--timeout-s=2", exit_code=1)
+
+        assert "changed nothing" in result.stderr
+        for node_index in range(3):
+            read_prepared_state(cluster, node_index)
