@@ -14,7 +14,7 @@ from rollex.storage.write_ahead_log import read_format_version
 # By the last log format that each prepares: the release, and its commit.
 BARRIER_RELEASES = {
     5: ("0.6.1", "6127f0a5be77f717d06780b043f93db621ae4c1a"),
-    6: ("0.7.1", "4a470c16babb43feb639d70ea10fa37a4b175508"),
+    6: ("0.7.1", "2ecca317ba8b6e29a49189dbb30213109b6cd385"),
 }
 
 
