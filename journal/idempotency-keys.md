@@ -20,7 +20,7 @@ The options were compared on the 142 cases of tests/integration/learner/test_rep
 A key by position in the launch was rejected by reasoning: a startup call shifts the positions of the step's other calls.
 
 **Names.** A name is never forgotten, since a forgotten one would take effect twice. Memory is bounded by refusing the 250,001st.
-Default keys of a step end with it: a replayed call only fills values that are missing, so it needs no record.
+Default keys of a step end with it, since a replayed call only fills values that are missing. [Bug 233](bug-233-default-idempotency-keys.md) added the exceptions.
 A call in parts has one record with a count of applied parts, so a repeat after a crash applies the rest.
 
 **What changed for a trainer without names.** A call is now a repeat as a whole. 0.6.0 could apply some of its values,

@@ -140,6 +140,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.ChangeTask: task_changes.change_task,
     commands.AddProblemSet: task_changes.add_problem_set,
     commands.SetProblemWeights: task_changes.set_problem_weights,
+    queries.SumWeightChanges: task_changes.sum_weight_changes,
     commands.PrepareBatch: hosting.prepare_valid_part,
     commands.SealBatch: hosting.seal_batch,
     commands.CommitBatch: hosting.commit_prepared_batch,

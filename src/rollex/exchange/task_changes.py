@@ -1,6 +1,6 @@
 """Changes of the task and of its problems. The root stores them, and every cell follows."""
 
-from itertools import compress
+from itertools import compress, zip_longest
 from typing import Any
 
 import msgspec
@@ -9,21 +9,29 @@ from msgspec.structs import replace
 from rollex.exchange.disk_limit import check_added_set
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.hosting import update_host_cell
-from rollex.exchange.root.idempotency import find_first_result, record_call
+from rollex.exchange.root.idempotency import (
+    find_first_result,
+    is_repeated_call,
+    is_replayed_call,
+    record_call,
+)
 from rollex.exchange.root.learner import check_epoch
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import SumWeightChanges
 from rollex.protocol.run import INITIAL_SET_NAME, PluginSpec, ProblemSet
 from rollex.protocol.task_changes import (
     CallResult,
     DefaultKey,
+    IdempotencyKey,
     TaskChange,
     TaskSchedule,
     TaskSettings,
     check_none_held_out,
+    compute_change_digests,
     merge_tables,
     quantize_weight,
     resolve_task_settings,
@@ -40,21 +48,27 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
     root, change, key = state.root, command.change, command.key
     if command.epoch is not None:
         check_epoch(root, command.epoch)
-    if result := find_first_result(root, key):
+    schedule = root.task_schedule.changes
+
+    def has_effect() -> bool:
+        changes = _merge_changes(root, (*schedule, command.change))
+        return _resolve_schedule(root, changes) != _resolve_schedule(root, schedule)
+
+    if result := find_first_result(root, key, has_effect):
         return result
     _check_change(root, change)
-    schedule = root.task_schedule.changes
-    is_replayed = isinstance(key, DefaultKey) and key.is_replayed
+    if not (is_replayed := is_replayed_call(root, key)):
+        change, key = _move_to_open_step(root, change, key)
     changes = _merge_changes(root, (change, *schedule) if is_replayed else (*schedule, change))
     if len(changes) > _MAX_CHANGE_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"at most {_MAX_CHANGE_COUNT} changes can be stored")
     tasks = _resolve_schedule(root, changes)
-    _check_drawable(state, tasks, {})
+    _check_drawable(state, tasks)
     if change.environment_options or change.set_options:
         for task in tasks.values():
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
-    return record_call(root, key, change.from_version)
+    return record_call(root, None if is_replayed else key, change.from_version)
 
 
 def add_problem_set(state: State, command: AddProblemSet) -> None:
@@ -95,17 +109,27 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
             Reason.NOT_FOUND, f"problem index is {last_index}; expected below {run.problem_count}"
         )
     check_none_held_out(run, command.weights)
-    if result := find_first_result(root, key):
+    weights, get_weight = _select_weights(root, command), state.cell.problem_weights.get_weight
+    if result := find_first_result(
+        root, key, lambda: any(get_weight(index) != new for index, new in weights.items())
+    ):
         return result
-    weights = {
-        index: quantize_weight(weight)
-        for index, weight in command.weights.items()
-        if not (isinstance(key, DefaultKey) and key.is_replayed and index in root.problem_weights)
-    }
-    _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
+    tasks, changes = (
+        _resolve_schedule(root, root.task_schedule.changes),
+        _sum_changes(state, weights),
+    )
+    _check_drawable(state, tasks, changes)
+    _check_drawable(state, tasks, changes, command.later_changes)
     store_problem_weights(root, weights)
     update_host_cell(state)
+    if isinstance(key, DefaultKey) and key.is_replayed:
+        key = None if is_replayed_call(root, key) else replace(key, is_replayed=False)
     return record_call(root, key, root.version)
+
+
+def sum_weight_changes(state: State, query: SumWeightChanges) -> list[int]:
+    is_repeat = is_repeated_call(state.root, query.key)
+    return _sum_changes(state, {} if is_repeat else _select_weights(state.root, query))
 
 
 def store_problem_weights(root: RootState, weights: dict[int, int]) -> None:
@@ -113,6 +137,32 @@ def store_problem_weights(root: RootState, weights: dict[int, int]) -> None:
         root.weight_sequence += 1
         root.problem_weights.pop(index, None)
         root.problem_weights[index] = root.weight_sequence, weight
+
+
+def _move_to_open_step(
+    root: RootState, change: TaskChange, key: IdempotencyKey | None
+) -> tuple[TaskChange, IdempotencyKey | None]:
+    """A new startup call has the same effect whether or not its launch replays."""
+    if not (isinstance(key, DefaultKey) and key.is_replayed):
+        return change, key
+    if change.from_version == key.step:
+        change = replace(change, from_version=root.version)
+        key = replace(key, calls=[compute_change_digests(change, has_version=True), *key.calls])
+    return change, replace(key, is_replayed=False)
+
+
+def _select_weights(root: RootState, call: SetProblemWeights | SumWeightChanges) -> dict[int, int]:
+    kept = root.problem_weights if is_replayed_call(root, call.key) else ()
+    return {key: quantize_weight(new) for key, new in call.weights.items() if key not in kept}
+
+
+def _sum_changes(state: State, new_weights: dict[int, int]) -> list[int]:
+    """Return by problem set what `new_weights` add to its total."""
+    get_weight = state.cell.problem_weights.get_weight
+    return [
+        sum(new - get_weight(key) for key, new in new_weights.items() if key in indexes)
+        for indexes in state.root.get_run()[0].list_set_ranges()
+    ]
 
 
 def _update_schedule(state: State, changes: tuple[TaskChange, ...], max_tokens: int) -> None:
@@ -187,22 +237,17 @@ def _resolve_schedule(root: RootState, changes: tuple[TaskChange, ...]) -> dict[
     }
 
 
-def _check_drawable(
-    state: State, tasks: dict[int, TaskSettings], new_weights: dict[int, int]
-) -> None:
-    root, weights = state.root, state.cell.problem_weights
-    run, _ = root.get_run()
-    totals = [
-        weights.sum_weights(indexes)
-        + sum(new - weights.get_weight(key) for key, new in new_weights.items() if key in indexes)
-        for indexes in run.list_set_ranges()
-    ]
+def _check_drawable(state: State, tasks: dict[int, TaskSettings], *changes: list[int]) -> None:
+    """Each of `changes` has, by problem set, an amount to add to its total weight."""
+    run, _ = state.root.get_run()
+    current_totals = map(state.cell.problem_weights.sum_weights, run.list_set_ranges())
+    has_weight = [sum(terms) > 0 for terms in zip_longest(current_totals, *changes, fillvalue=0)]
     for version, task in tasks.items():
         is_trained = [
             task.set_weights[problem_set.name] > 0 and not problem_set.is_held_out
             for problem_set in run.problem_sets
         ]
-        if not any(compress(totals, is_trained or [True])):
+        if not any(compress(has_weight, is_trained or [True])):
             raise RefusedError(
                 Reason.CONFLICT, f"every training problem would have weight 0 at version {version}"
             )

@@ -586,6 +586,8 @@ class SetProblemWeights(Command[CallResult]):
     epoch: int
     weights: Annotated[dict[Natural, Weight], _BatchLimit]
     key: IdempotencyKey | None = None
+    # The sum of `SumWeightChanges` over the later parts of the call, whose result is checked too.
+    later_changes: list[int] = []
 
 
 class StageUploads(Command[None]):

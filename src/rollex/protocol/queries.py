@@ -27,11 +27,11 @@ from rollex.protocol.records import (
     WorkerError,
 )
 from rollex.protocol.rewards import SignalGap
-from rollex.protocol.run import PluginSpec
+from rollex.protocol.run import PluginSpec, Weight
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.signing import SignedDocument
-from rollex.protocol.task_changes import TaskChange, TaskSettings
+from rollex.protocol.task_changes import IdempotencyKey, TaskChange, TaskSettings
 
 R = TypeVar("R")
 
@@ -440,6 +440,15 @@ class CountPendingBans(Query[int]):
     result_type = int
 
     known_count: int = 0
+
+
+class SumWeightChanges(Query[list[int]]):
+    """By problem set, what `SetProblemWeights` with these fields would add to its total weight."""
+
+    result_type = list[int]
+
+    weights: Annotated[dict[Natural, Weight], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
+    key: IdempotencyKey | None = None
 
 
 class ListSuspectedWorkers(Query[list[int]]):

@@ -65,8 +65,9 @@ class DefaultKey(Struct, frozen=True, tag=True):
     index: Natural = 0
     # The first steps of all launches count as one.
     is_startup: bool = False
-    # A call in a replayed step overrides no stored value.
+    # A call in a replayed step overrides no stored value, unless it is a new startup call.
     is_replayed: bool = False
+    step: Natural = 0
 
 
 IdempotencyKey: TypeAlias = NamedKey | DefaultKey

@@ -55,17 +55,23 @@ async def test_key_takes_effect_once_in_any_step_and_launch(has_checkpoint):
     assert get_weights(harness, 3) == [2]
 
 
-@pytest.mark.parametrize(("is_named", "expected"), [(True, 0.8), (False, 0.5)])
-async def test_schedule_that_returns_to_its_startup_value_needs_a_name(is_named, expected, caplog):
+async def test_schedule_with_names_returns_to_its_startup_value():
     harness = await create_learner_harness()
     for step, temperature in enumerate((0.8, 0.5, 0.8)):
         if step == 2:
             await harness.restart_learner()
-        name = f"temperature {step}" if is_named else None
-        await harness.learner.change_task(idempotency_key=name, temperature=temperature)
+        await harness.learner.change_task(idempotency_key=str(step), temperature=temperature)
         await harness.publish_version()
-    assert (await get_sampling(harness)).temperature == expected
-    assert ("pass a new idempotency_key" in caplog.text) != is_named
+    assert (await get_sampling(harness)).temperature == 0.8
+
+
+async def test_ignored_repeat_of_a_startup_call_logs_a_warning(caplog):
+    harness = await create_learner_harness()
+    for _ in range(2):
+        await harness.restart_learner()
+        await harness.learner.change_task(temperature=0.8)
+        await harness.publish_version()
+    assert caplog.text.count("pass a new idempotency_key") == 1
 
 
 async def test_key_is_refused_with_other_arguments_and_a_refusal_uses_no_key():
@@ -106,15 +112,18 @@ async def test_repeat_finishes_a_call_of_which_only_some_parts_took_effect(monke
     assert get_weights(harness, 3, 4) == [0, 2]
 
 
-async def test_key_tables_are_bounded_and_forget_no_named_key(monkeypatch):
+async def test_key_tables_are_bounded_and_forget_no_key(monkeypatch):
     monkeypatch.setattr(idempotency, "MAX_NAMED_KEY_COUNT", 2)
     monkeypatch.setattr(idempotency, "MAX_DEFAULT_KEY_COUNT", 4)
     harness = await create_learner_harness()
     for index in range(10):
-        await harness.learner.set_problem_weights({index: 2})
+        await harness.learner.set_problem_weights({min(index, 3): 2})
         await harness.learner.change_task(idempotency_key=str(index % 2), max_tokens=index % 2 + 1)
     with pytest.raises(RefusedError, match="at most 2 idempotency keys"):
         await harness.learner.change_task(idempotency_key="third", max_tokens=3)
+    with pytest.raises(RefusedError, match="can have 4 different calls"):
+        await harness.learner.set_problem_weights({4: 2})
+    assert get_weights(harness, 4) == [1]
     assert (len(harness.root.startup_keys), len(harness.root.open_step_keys)) == (4, 4)
     await harness.publish_version()
     assert not harness.root.open_step_keys

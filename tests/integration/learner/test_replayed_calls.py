@@ -9,6 +9,7 @@ from rollex.exchange.root.artifacts import find_route
 from rollex.exchange.root.checkpoints import list_run_points
 from rollex.learner.batches import TrainerState
 from rollex.protocol.commands import ChangeTask
+from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.task_changes import TaskChange, quantize_weight
 from rollex.weights.cache.sources import BlobSource
@@ -68,7 +69,8 @@ async def test_new_change_of_a_restarted_trainer_takes_effect():
     await publish_weights(harness)
     await harness.restart_learner()
     await harness.learner.change_task(max_tokens=100)
-    assert harness.root.task_schedule.changes == (TaskChange(0, 100, temperature=0.8),)
+    expected = TaskChange(0, temperature=0.8), TaskChange(1, max_tokens=100)
+    assert harness.root.task_schedule.changes == expected
 
 
 async def test_startup_change_that_a_replay_made_first_leaves_a_later_revision():
@@ -84,16 +86,28 @@ async def test_startup_change_that_a_replay_made_first_leaves_a_later_revision()
     assert harness.root.task_schedule.changes == (TaskChange(10, temperature=0.5),)
 
 
-async def run_launches(harness, launches):
-    """Each launch is a list of steps, and each step a list of temperatures to set in it."""
+async def run_launches(harness, launches, set_value, are_later_calls_named):
+    """Each launch is a list of steps, and each step a list of values to set in it.
+
+    After an unnamed call of a later step, the repeat of a startup call may be refused. That ends
+    the launches, with a result of False.
+    """
+    names = map(str, itertools.count())
     for steps in launches:
         await harness.restart_learner()
-        for temperatures in steps:
-            for temperature in temperatures:
-                await harness.learner.change_task(from_version=10, temperature=temperature)
+        for index, values in enumerate(steps):
+            for value in values:
+                try:
+                    await set_value(value, next(names) if index and are_later_calls_named else None)
+                except RefusedError as error:
+                    assert "may be a repeat or a change" in error.detail
+                    assert not (index or are_later_calls_named)
+                    return False
             await harness.publish_version()
+    return True
 
 
+@pytest.mark.parametrize("is_named", [False, True])
 @pytest.mark.parametrize(
     ("launches", "expected"),
     [
@@ -106,9 +120,13 @@ async def run_launches(harness, launches):
         ([[[0.8], [0.5]], [[0.8]], [[0.8]]], 0.5),
     ],
 )
-async def test_only_a_repeated_startup_call_keeps_earlier_revisions(launches, expected):
+async def test_only_a_repeated_startup_call_keeps_earlier_revisions(launches, expected, is_named):
+    async def set_value(value, name):
+        await harness.learner.change_task(from_version=10, temperature=value, idempotency_key=name)
+
     harness = await create_learner_harness()
-    await run_launches(harness, launches)
+    if not await run_launches(harness, launches, set_value, is_named):
+        expected = launches[0][-1][-1]
     assert harness.root.task_schedule.changes == (TaskChange(10, temperature=expected),)
 
 
@@ -167,17 +185,19 @@ async def test_startup_change_outlasts_a_pending_change_in_every_step():
         ([[[4] * 20, [2]], [[4] * 20]], 2),
     ],
 )
-async def test_only_a_repeated_startup_call_leaves_later_values(launches, expected, is_weight):
+@pytest.mark.parametrize("is_named", [False, True])
+async def test_only_a_repeated_startup_call_leaves_later_values(
+    launches, expected, is_weight, is_named
+):
+    async def set_value(value, name):
+        if is_weight:
+            await harness.learner.set_problem_weights({3: value, 4: 2}, idempotency_key=name)
+        else:
+            await harness.learner.change_task(max_tokens=value, idempotency_key=name)
+
     harness = await create_learner_harness()
-    for steps in launches:
-        await harness.restart_learner()
-        for values in steps:
-            for value in values:
-                if is_weight:
-                    await harness.learner.set_problem_weights({3: value, 4: 2})
-                else:
-                    await harness.learner.change_task(max_tokens=value)
-            await harness.publish_version()
+    if not await run_launches(harness, launches, set_value, is_named):
+        expected = launches[0][-1][-1]
     if is_weight:
         assert harness.state.problem_weights.get_weight(3) == quantize_weight(expected)
     else:
@@ -296,10 +316,12 @@ async def test_part_of_a_startup_call_is_a_new_call(weights, monkeypatch):
 
 async def test_replayed_problem_weight_does_not_undo_a_later_one():
     harness = await create_learner_harness()
+    await publish_weights(harness)
     for weight in (2, 0):
         await harness.learner.set_problem_weights({3: weight})
         await publish_weights(harness)
     await harness.restart_learner()
+    await publish_weights(harness)
     await harness.learner.set_problem_weights({3: 2, 4: 2})
     assert [*map(harness.state.problem_weights.get_weight, (3, 4))] == [0, quantize_weight(2)]
 

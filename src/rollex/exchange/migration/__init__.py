@@ -54,6 +54,12 @@ def migrate_snapshot(format_version: int, body: msgspec.Raw) -> State:
     state = convert_records(migrate_layout(format_version, body))
     for step in _STATE_STEPS:
         step(state)
+    return complete_format_6(state)
+
+
+def complete_format_6(state: State) -> State:
+    """Set the fields that format 6 lacks, where a default is right only for a new run."""
+    state.root.first_recorded_step = state.root.version + 1
     return state
 
 

@@ -1,46 +1,105 @@
 """A call with an idempotency key takes effect once per run. See journal/idempotency-keys.md."""
 
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
 from rollex.exchange.root.state import KeyRecord, RootState
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.task_changes import CallResult, DefaultKey, IdempotencyKey, NamedKey
 
-# A named key is never forgotten, so further ones are refused.
+# No key is forgotten while a call can repeat it, so further ones are refused.
 MAX_NAMED_KEY_COUNT = 250_000
-# For the startup keys, and for those of the open step. The least recently used one is forgotten.
-MAX_DEFAULT_KEY_COUNT = 4096
+# For the startup keys, and for those of the open step.
+MAX_DEFAULT_KEY_COUNT = 250_000
 
 
-def find_first_result(root: RootState, key: IdempotencyKey | None) -> CallResult | None:
-    """Return the result of the call that `key` repeats. Refuse a key that cannot be used."""
+def find_first_result(
+    root: RootState, key: IdempotencyKey | None, has_effect: Callable[[], bool]
+) -> CallResult | None:
+    """Return the result of the call that `key` repeats. Refuse a key that cannot be used.
+
+    `has_effect` returns whether the call would change a value.
+    """
     if key is None:
         return None
     if isinstance(key, NamedKey):
         _check_named_key(root, key)
-    for table, identifier, _ in _list_entries(root, key):
-        if (record := table.get(identifier)) and key.index < record.count:
-            _store_key(root, key, record.version)
-            return CallResult(record.version, is_repeat=True)
-    return None
+    if not (records := _find_records(root, key)):
+        _check_default_key_count(root, key)
+        return None
+    # In a replay, the stored values are those of a later step whatever the call means.
+    may_be_change = isinstance(key, DefaultKey) and not key.is_replayed
+    if may_be_change and all(record.is_scheduled for record in records) and has_effect():
+        raise RefusedError(
+            Reason.CONFLICT,
+            f"the call repeats a startup call for version {records[0].version}, whose values a "
+            "later step has set again, so it may be a repeat or a change; to apply it, pass an "
+            "idempotency_key that names the step, and otherwise make the call only in step 0",
+        )
+    _store_key(root, key, records[0].version)
+    return CallResult(records[0].version, is_repeat=True)
+
+
+def is_repeated_call(root: RootState, key: IdempotencyKey | None) -> bool:
+    return key is not None and bool(_find_records(root, key))
+
+
+def is_replayed_call(root: RootState, key: IdempotencyKey | None) -> bool:
+    """Return whether the call is part of a step's replay, and not an edited or new startup call."""
+    if not (isinstance(key, DefaultKey) and key.is_replayed):
+        return False
+    if not key.is_startup or key.step < root.first_recorded_step:
+        return True
+    return key.calls[0][1] in root.call_scopes.get(key.step, ())
 
 
 def record_call(root: RootState, key: IdempotencyKey | None, version: int) -> CallResult:
     """Record a call that has taken effect. It retires earlier launches' keys of the same scope."""
     if isinstance(key, DefaultKey):
         for table, _, scope in _list_entries(root, key):
-            for identifier, record in list(table.items()):
-                if record.scope == scope and record.epoch < root.epoch:
+            for identifier in [k for k, record in table.items() if record.scope == scope]:
+                if table[identifier].epoch < root.epoch:
                     del table[identifier]
+        if not key.is_startup:
+            _record_step_call(root, key)
     if key is not None:
         _store_key(root, key, version)
     return CallResult(version, is_repeat=False)
 
 
+def _record_step_call(root: RootState, key: DefaultKey) -> None:
+    checkpoint_version = root.get_run()[1].version
+    root.call_scopes = {k: v for k, v in root.call_scopes.items() if k >= checkpoint_version}
+    root.call_scopes.setdefault(key.step, {})[key.calls[0][1]] = None
+    scopes = [scope for _, scope in key.calls]
+    root.startup_keys |= {
+        identifier: replace(record, is_scheduled=True)
+        for identifier, record in root.startup_keys.items()
+        if record.scope in scopes
+    }
+
+
+def _find_records(root: RootState, key: IdempotencyKey) -> list[KeyRecord]:
+    records = (table.get(identifier) for table, identifier, _ in _list_entries(root, key))
+    return [record for record in records if record and key.index < record.count]
+
+
 def _store_key(root: RootState, key: IdempotencyKey, version: int) -> None:
     for table, identifier, scope in _list_entries(root, key):
-        count = record.count if (record := table.pop(identifier, None)) else 0
-        table[identifier] = KeyRecord(max(count, key.index + 1), version, scope, root.epoch)
-        if isinstance(key, DefaultKey) and len(table) > MAX_DEFAULT_KEY_COUNT:
-            del table[next(iter(table))]
+        record = table.get(identifier, KeyRecord(0, version, scope, root.epoch))
+        count = max(record.count, key.index + 1)
+        table[identifier] = KeyRecord(count, version, scope, root.epoch, record.is_scheduled)
+
+
+def _check_default_key_count(root: RootState, key: IdempotencyKey) -> None:
+    for table, identifier, _ in _list_entries(root, key) if isinstance(key, DefaultKey) else ():
+        if identifier not in table and len(table) >= MAX_DEFAULT_KEY_COUNT:
+            raise RefusedError(
+                Reason.OVERSIZED,
+                f"a step, or all launches' first steps together, can have {MAX_DEFAULT_KEY_COUNT} "
+                "different calls without an idempotency key; set more weights in each call",
+            )
 
 
 def _list_entries(

@@ -98,6 +98,8 @@ class KeyRecord(Struct, frozen=True, array_like=True, gc=False):
     scope: bytes
     # That of the latest learner that made or repeated the call.
     epoch: int
+    # For a startup key: whether a trainer has since made a call of that scope in a later step.
+    is_scheduled: bool = False
 
 
 class RootState(Struct):
@@ -114,7 +116,7 @@ class RootState(Struct):
     task_schedule: TaskSchedule = TaskSchedule()
     problem_weights: dict[int, tuple[int, int]] = {}
     weight_sequence: int = 0
-    # Idempotency keys, by name or digest, least recently used first.
+    # Idempotency keys, by name or digest.
     named_keys: dict[bytes, KeyRecord] = {}
     startup_keys: dict[bytes, KeyRecord] = {}
     open_step_keys: dict[bytes, KeyRecord] = {}
@@ -208,6 +210,10 @@ class RootState(Struct):
     last_inexact_version: int = 0
     # Those that a ban has made cell 0 abort. `RemoteCell` has the other cells'.
     refused_batch_ids: list[BatchId] = []
+    # By step since the checkpoint, the scopes of its calls that were not startup calls.
+    call_scopes: dict[int, dict[bytes, None]] = {}
+    # Earlier steps began under a release that recorded no `call_scopes`.
+    first_recorded_step: int = 0
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)

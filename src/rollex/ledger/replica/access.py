@@ -39,6 +39,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.AreInvitesIgnored: (Role.GATEWAY,),
     queries.ScreenApplicants: (Role.GATEWAY,),
     queries.IsCheckpointDue: (Role.LEARNER,),
+    queries.SumWeightChanges: (Role.LEARNER,),
     queries.ListRestartPoints: (Role.LEARNER,),
     queries.ListNeededCheckpoints: (Role.LEARNER,),
     queries.ListReleasedCheckpoints: (Role.LEARNER,),

@@ -1,0 +1,33 @@
+# Edited startup values were dropped, and default idempotency keys gave a wrong temperature
+
+**Found by** an independent model tester of the documents' caveats.
+
+**How it showed.**
+
+1. A trainer whose startup values were edited restarted with a replay. The calls returned, the old values stayed, and later launches took the edit for a repeat.
+2. A schedule of 0.9, 0.5, 0.9 that was killed at its last change stayed at 0.5.
+3. After 4,200 startup calls, a restart undid the operator's change.
+
+**Cause.** A replayed call only filled missing values, and its key was recorded all the same. Every call in a launch's first step counted as a startup call. The oldest startup key was evicted.
+
+**Fix.**
+
+1. The root records the scopes of each step's calls since the checkpoint. A call in the first replayed step whose scope that step did not have is an edit, and takes effect in the open step.
+   A call whose values were dropped leaves no key. Steps from before the upgrade have no record, so an edit there takes effect at the first launch that replays none of them.
+2. A startup key is marked once a later step makes an unnamed call of its scope. Its repeat is then refused, if it would change a value.
+3. No key is evicted; the 250,001st is refused.
+
+**Options for 2.** [The histories are equal](idempotency-keys.md), so only a refusal or a guess is possible.
+
+| Option | Why not |
+|---|---|
+| Apply the call | Every startup call would undo the trainer's own later change, in silence |
+| Compare the call sites | Right for a loop and for a separate startup line, and silently wrong for an `if` chain or across launches |
+| Refuse after any later call that overlaps | It stops the documented curriculum, which sets prior weights at startup and turns solved problems off later |
+
+**Cost.** A trainer that sets a value at every start, and changes the same value later without a name, is now refused at its next start. The changelog has the step. 23 test cases recorded the
+earlier behaviour; they now run with named later calls, where nothing may be refused, and with unnamed ones, where the values must be the same after a refusal.
+
+**Still open.** The first return to startup weights is ignored, with a warning, if it falls in a launch's first step and the calls between had other problems.
+
+**Tests.** tests/integration/learner/test_startup_calls.py, and `test_key_tables_are_bounded_and_forget_no_key`.

@@ -1,0 +1,115 @@
+"""Edited and repeated startup calls, and calls that take several commands."""
+
+import pytest
+
+from rollex import RefusedError
+from rollex.exchange.migration import complete_format_6
+from rollex.protocol.commands import ChangeTask
+from rollex.protocol.run import PluginSpec
+from rollex.protocol.task_changes import TaskChange
+from tests.integration.learner.test_idempotency_keys import get_sampling, get_weights
+from tests.integration.learner.test_replayed_calls import publish_weights
+from tests.support.known_issues import mark_known_issue
+from tests.support.learners import create_learner_harness
+
+PROBLEM_COUNT = 8
+
+
+async def set_values(harness, value):
+    await harness.learner.change_task(max_tokens=value)
+    await harness.learner.set_problem_weights({3: value})
+
+
+async def get_values(harness):
+    return (await get_sampling(harness)).max_tokens, *get_weights(harness, 3)
+
+
+@pytest.mark.parametrize("checkpoint_version", [0, 2])
+@pytest.mark.parametrize("has_operator_change", [False, True])
+async def test_edit_takes_effect_although_the_launch_replays(
+    checkpoint_version, has_operator_change
+):
+    harness = await create_learner_harness()
+    await set_values(harness, 9)
+    for version in range(1, 5):
+        is_checkpoint = version == checkpoint_version
+        await (harness.publish_version() if is_checkpoint else publish_weights(harness))
+    if has_operator_change:
+        harness.apply(ChangeTask(TaskChange(4, max_tokens=7)))
+    for value in (5, 5, 9):
+        await harness.restart_learner()
+        assert harness.learner.is_replaying
+        await set_values(harness, value)
+        assert await get_values(harness) == (value, value)
+    harness.apply(ChangeTask(TaskChange(4, max_tokens=7)))
+    await harness.restart_learner()
+    await set_values(harness, 9)
+    assert await get_values(harness) == (7, 9)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("replayed_value", [3, 30])
+async def test_first_replayed_step_of_a_schedule_undoes_no_later_step(replayed_value, is_upgraded):
+    harness = await create_learner_harness()
+    for step in range(4):
+        await set_values(harness, 2 + step)
+        await (harness.publish_version() if step == 0 else publish_weights(harness))
+    if is_upgraded:
+        harness.root.call_scopes = {}
+        complete_format_6(harness.exchange.state)
+    await harness.restart_learner()
+    await set_values(harness, replayed_value)
+    assert await get_values(harness) == (5, 5)
+
+
+@pytest.mark.parametrize("is_weight", [False, True])
+async def test_schedule_that_returns_to_its_startup_value_in_a_first_step_is_refused(is_weight):
+    async def set_value(value, **options):
+        if is_weight:
+            await harness.learner.set_problem_weights({3: value}, **options)
+        else:
+            await harness.learner.change_task(max_tokens=value, **options)
+
+    harness = await create_learner_harness()
+    for value in (9, 5):
+        await set_value(value)
+        await harness.publish_version()
+    await harness.restart_learner()
+    with pytest.raises(RefusedError, match="may be a repeat or a change"):
+        await set_value(9)
+    assert (await get_values(harness))[is_weight] == 5
+    await set_value(9, idempotency_key="step 2")
+    assert (await get_values(harness))[is_weight] == 9
+
+
+@mark_known_issue("the call has the history of a startup call, which must not undo a curriculum")
+async def test_first_reset_of_a_curriculum_in_a_first_step_is_applied_or_refused():
+    harness, reset = await create_learner_harness(), {3: 1, 4: 1}
+    for weights in (reset, {3: 0}):
+        await harness.learner.set_problem_weights(weights)
+        await harness.publish_version()
+    await harness.restart_learner()
+    try:
+        await harness.learner.set_problem_weights(reset)
+    except RefusedError:
+        return
+    assert get_weights(harness, 3) == [1]
+
+
+@pytest.mark.parametrize("name", [None, "solved"])
+@pytest.mark.parametrize("part_size", [1, 3])
+async def test_refused_call_in_parts_changes_nothing(monkeypatch, name, part_size):
+    monkeypatch.setattr("rollex.learner.task_changes.MAX_SAMPLES_PER_COMMAND", part_size)
+    environment = PluginSpec("synthetic", {"problem_count": PROBLEM_COUNT})
+    harness = await create_learner_harness(environment=environment)
+    learner, indexes = harness.learner, range(PROBLEM_COUNT)
+    await learner.set_problem_weights({0: 0, 1: 5})
+
+    with pytest.raises(RefusedError, match="weight 0"):
+        await learner.set_problem_weights(dict.fromkeys(indexes[1:], 0), idempotency_key=name)
+
+    assert get_weights(harness, *indexes) == [0, 5, *[1] * 6]
+    await learner.set_problem_weights(dict.fromkeys(indexes[:-1], 0), idempotency_key=name)
+    assert get_weights(harness, *indexes) == [*[0] * 7, 1]
+    await learner.set_problem_weights(dict.fromkeys(indexes, 0) | {2: 1})
+    assert get_weights(harness, *indexes) == [0, 0, 1, *[0] * 5]
