@@ -23,7 +23,7 @@ from rollex.protocol.batches import BatchId, PreparedPart, SampleCounts, SampleR
 from rollex.protocol.cells import CELL_REPORT_INTERVAL_S
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
+from rollex.protocol.queries import CountReadySamples, GetBatch
 
 logger = logging.getLogger(__name__)
 
@@ -123,10 +123,6 @@ class CellLink:
                 logger.warning("replaying step %d needs cell %d", batch_id.step, self.index)
             if (stored := _get_result(query)) is not None:
                 return stored
-
-    async def find_max_lag_start_step(self) -> int:
-        status = await self._call(lambda: self._ledger.query(GetStatus()))
-        return status.max_lag_start_step if status else 0
 
     def record_seal(self) -> None:
         """Call when samples of any cell are sealed."""

@@ -29,7 +29,7 @@ from rollex.protocol.commands import (
     SealRequest,
 )
 from rollex.protocol.errors import RollexError
-from rollex.protocol.queries import CountReadySamples, ListBatches, ListCurrentCells
+from rollex.protocol.queries import CountReadySamples, GetStatus, ListBatches, ListCurrentCells
 
 _POLL_INTERVAL_S = 0.05
 # Concurrent reads share the learner's own link, so a smaller difference says nothing about a cell.
@@ -126,7 +126,7 @@ class MultiCellSupply:
         return replayed
 
     async def find_max_lag_start_step(self) -> int:
-        return max(await asyncio.gather(*map(CellLink.find_max_lag_start_step, self._links)))
+        return (await self._root.query(GetStatus())).max_lag_start_step
 
     async def wait_for_cells(self) -> None:
         current_indexes = await self._list_current_cells(wait_s=2 * CELL_TIMEOUT_MS / 1000)

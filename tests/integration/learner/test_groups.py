@@ -96,7 +96,7 @@ async def test_group_size_1_is_reported_to_give_no_gradient(caplog):
 
 
 @pytest.mark.parametrize("has_sealed_batch", [False, True])
-async def test_lower_max_lag_starts_after_the_last_step_that_exceeds_it(has_sealed_batch):
+async def test_lower_max_lag_starts_at_the_first_step_without_a_sealed_sample(has_sealed_batch):
     harness = await create_harness(8)
     harness.deliver_samples(harness.lease_tasks(8))
     for _ in range(3):
@@ -107,7 +107,7 @@ async def test_lower_max_lag_starts_after_the_last_step_that_exceeds_it(has_seal
     for _ in range(2):
         resume = await harness.restart_learner()
         status = await harness.ledger.query(GetStatus())
-        assert resume.max_lag_start_step == status.max_lag_start_step == 4 * has_sealed_batch
+        assert resume.max_lag_start_step == status.max_lag_start_step == 3 + has_sealed_batch
     for step in (3, 4):
         harness.advance_time()
         harness.volunteer = harness.add_volunteer()

@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.root import versions
-from rollex.protocol.commands import SetProblemWeights
+from rollex.protocol.batches import BatchId, CommittedBatch
+from rollex.protocol.commands import CommitBatch, OpenSession, SetProblemWeights
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.queries import GetCellUpdate, GetStatus, ListCurrentCells
+from rollex.protocol.queries import GetCellUpdate, GetLeaderboard, GetStatus, ListCurrentCells
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import Harness, check_invariants
 from tests.unit.exchange.test_cells import TwoCells
@@ -68,13 +69,52 @@ def test_raised_max_lag_revives_no_expired_sample_and_later_ones_still_expire(ma
     harness.settings = replace(harness.settings, max_lag=4)
     harness.epoch = harness.open_session().epoch
     assert harness.state.samples[expired_lease.sample_id].state is SampleState.EXPIRED
-    with pytest.raises(RefusedError, match="stale"):
-        volunteer.submit(refused_lease)
     if max_context_lag is None:
-        with pytest.raises(RefusedError, match="stale"):
-            volunteer.submit(late_lease)
+        for lease in (refused_lease, late_lease):
+            with pytest.raises(RefusedError, match="stale"):
+                volunteer.submit(lease)
     else:
         volunteer.submit(late_lease)
         harness.publish(2)
         harness.advance_time()
         assert harness.state.samples[late_lease.sample_id].state is SampleState.EXPIRED
+
+
+def test_sample_that_was_refused_for_its_last_token_is_accepted_after_max_lag_is_raised():
+    harness = Harness(max_lag=1, max_context_lag=6)
+    volunteer = harness.add_volunteer()
+    lease = volunteer.take_lease()
+    harness.publish(3)
+    for _ in range(2):
+        with pytest.raises(RefusedError, match="stale"):
+            volunteer.submit(lease)
+    assert harness.state.totals.lost_lease_counts == {"aged_out": 1}
+    harness.settings = replace(harness.settings, max_lag=4)
+    harness.epoch = harness.open_session().epoch
+    volunteer.submit(lease)
+    harness.verify_all()
+    assert [sample.sample_id for sample in harness.consume()] == [lease.sample_id]
+    check_invariants(harness.state)
+
+
+def test_root_alone_knows_from_which_step_a_lowered_max_lag_holds():
+    cells = TwoCells()
+    cells.publish(2)
+    batch = CommittedBatch(BatchId(cells.epoch, 2, 0, 0), (1,), 1)
+    cells.apply(CommitBatch(batch))
+    settings = replace(cells.settings, max_lag=1)
+    for _ in range(2):
+        cells.apply(OpenSession(next(cells.identifiers), settings, cell_count=2))
+        assert cells.exchange.query(GetStatus()).max_lag_start_step == 3
+
+
+def test_context_tokens_earn_no_credit():
+    harness = Harness(max_lag=1, max_context_lag=6)
+    volunteer = harness.add_volunteer()
+    lease = volunteer.take_lease(token_count=1)
+    harness.publish(3)
+    volunteer.submit_segments(lease, {0: 20, 3: 12})
+    harness.verify_all()
+    harness.consume()
+    [account] = harness.exchange.query(GetLeaderboard())
+    assert account.consumed_token_count == harness.state.totals.consumed_token_count == 12

@@ -55,7 +55,7 @@ def test_reveal_whose_last_token_is_stale_ends_the_lease(token_counts):
     with pytest.raises(RefusedError, match=Reason.STALE):
         volunteer.submit_segments(lease, token_counts)
 
-    assert harness.get_sample_state(lease) is SampleState.ABANDONED
+    assert not harness.state.samples[lease.sample_id].session_id
     assert harness.state.totals.lost_lease_counts == {"aged_out": 1}
     harness.skip_reissue_wait()
     assert harness.add_volunteer().take_lease().task_id == lease.task_id

@@ -69,10 +69,6 @@ def _follow_learner(state: CellState, view: RootView) -> None:
     if has_new_version:
         _end_step(state, view)
         state.reward_priors = dict(view.reward_priors)
-    max_lag = state.settings.max_lag
-    could_have_context = state.run is not None and max_lag < state.settings.context_lag_limit
-    if could_have_context and view.settings.max_lag > max_lag:
-        state.raised_lag_start_step = view.version + any(state.batches.step.lag_counts)
     state.run, state.secret, state.settings = view.run, view.secret, view.settings
     if has_new_settings:
         reset_task_limit(state)

@@ -47,7 +47,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         task=resolve_task_settings(run, state.settings, changes, state.version) if run else None,
         pending_changes=[change for change in changes if change.from_version > state.version],
         max_lag=state.settings.max_lag,
-        max_lag_start_step=max(_find_max_lag_start_step(state), state.raised_lag_start_step),
+        max_lag_start_step=0,
         split_share=sum(step.split_count for step in steps) / count if count else None,
         zero_signal_share=sum(step.zero_signal_count for step in steps) / count if count else None,
         initial_metrics=state.batches.initial_metrics,
@@ -167,15 +167,3 @@ def _describe_open_step(state: CellState) -> StepProgress:
             if version in list_leasable_versions(state)
         ),
     )
-
-
-def _find_max_lag_start_step(state: CellState) -> int:
-    """Return the step after the last that has a sample above `max_lag`, since that was lowered."""
-    max_lag = state.settings.max_lag
-    if state.totals.max_observed_lag <= max_lag:
-        return 0
-    # By the version that each step produces.
-    lag_counts = {summary.version: summary.lag_counts for summary in state.batches.step_summaries}
-    lag_counts[state.version + 1] = state.batches.step.lag_counts
-    versions = (version for version, counts in lag_counts.items() if len(counts) > max_lag + 1)
-    return max(versions, default=min(lag_counts) - 1)

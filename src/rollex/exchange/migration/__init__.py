@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from rollex.exchange.cell.state import CellState
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.migration import (
     cell_packages,
@@ -60,6 +61,8 @@ def migrate_snapshot(format_version: int, body: msgspec.Raw) -> State:
 def complete_format_6(state: State) -> State:
     """Set the fields that format 6 lacks, where a default is right only for a new run."""
     state.root.first_recorded_step = state.root.version + 1
+    cell = state.cell
+    state.root.max_lag_start_step = max(_find_max_lag_start_step(cell), cell.raised_lag_start_step)
     return state
 
 
@@ -75,3 +78,15 @@ def migrate_layout(format_version: int, body: msgspec.Raw) -> Record:
 
 def convert_records(state: Record) -> State:
     return msgspec.convert(state, State, from_attributes=True, builtin_types=(bytes, bytearray))
+
+
+def _find_max_lag_start_step(state: CellState) -> int:
+    """Return the step after the last that has a sample above `max_lag`, since that was lowered."""
+    max_lag = state.settings.max_lag
+    if state.totals.max_observed_lag <= max_lag:
+        return 0
+    # By the version that each step produces.
+    lag_counts = {summary.version: summary.lag_counts for summary in state.batches.step_summaries}
+    lag_counts[state.version + 1] = state.batches.step.lag_counts
+    versions = (version for version, counts in lag_counts.items() if len(counts) > max_lag + 1)
+    return max(versions, default=min(lag_counts) - 1)

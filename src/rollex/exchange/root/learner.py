@@ -41,6 +41,9 @@ def open_session(state: RootState, stores: StoreState, command: OpenSession) -> 
         state.rank_nonces, state.finished_seal_counts = {}, {}
         state.replay_steps = [checkpoint.version] * command.rank_count
         state.replay_end_step = state.version if command.rank_count > 1 else 0
+        if command.settings.max_lag != state.settings.max_lag:
+            has_samples = any(batch.sample_count for batch in state.batches[state.version])
+            state.max_lag_start_step = state.version + has_samples
         if command.settings != state.settings:
             state.settings = command.settings
             advance_window(state, stores)

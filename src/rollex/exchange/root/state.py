@@ -214,6 +214,8 @@ class RootState(Struct):
     call_scopes: dict[int, dict[bytes, None]] = {}
     # Earlier steps began under a release that recorded no `call_scopes`.
     first_recorded_step: int = 0
+    # The first step that had no batch when `max_lag` last changed.
+    max_lag_start_step: int = 0
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)

@@ -13,13 +13,14 @@ def credit_samples(state: CellState, samples: list[Sample]) -> None:
     context_token_count = 0
     for sample in samples:
         version, token_count = sample.version, sample.token_count
+        token_counts.append(token_count)
         if sample.context_token_count:
+            token_count -= sample.context_token_count
             context_token_count += sample.context_token_count
             lag = state.version - version
             totals.max_observed_context_lag = max(totals.max_observed_context_lag, lag)
             version = min([s.version for s in sample.segments if s.version >= state.min_version])
         versions.append(version)
-        token_counts.append(token_count)
         reward_sum += sample.reward or 0.0
         worker = workers[sample.worker_id]
         worker.consumed_count += 1
