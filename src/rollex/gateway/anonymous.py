@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from typing import cast
 
+from rollex.gateway import metrics
 from rollex.transport.forwarding import ForwardingProtocol
 from rollex.transport.http import KEEPALIVE_TIMEOUT_S
 
@@ -20,6 +21,8 @@ FREE_READ_COUNT = 8
 MAX_TOTAL_FREE_BYTES = 8 * FREE_BYTES
 SLICE_BYTES = 1024
 MAX_ANONYMOUS_BYTES = 65_536
+# Each takes a descriptor and, with TLS, about 60 KB.
+MAX_ANONYMOUS_CONNECTIONS = 8192
 
 
 class AnonymousConnections:
@@ -28,6 +31,32 @@ class AnonymousConnections:
         self.free_bytes = 0
         # The time that their data has held the event loop, mostly in TLS handshakes.
         self.busy_s = 0.0
+        # Sources and their connections are oldest first.
+        self._by_source: dict[str, dict[AnonymousConnection, None]] = {}
+        # Updated only by `add_connection`, so it is approximate, but eviction needs no scan.
+        self._largest: dict[AnonymousConnection, None] = {}
+
+    def add_connection(self, connection: "AnonymousConnection") -> None:
+        """Beyond the limit, close the oldest connection of the largest, or the oldest, source."""
+        self.by_descriptor[connection.descriptor] = connection
+        connections = self._by_source.setdefault(connection.source, {})
+        connections[connection] = None
+        self._largest = max(self._largest, connections, key=len)
+        if len(self.by_descriptor) > MAX_ANONYMOUS_CONNECTIONS:
+            evicted = (
+                self._largest if len(self._largest) > 1 else next(iter(self._by_source.values()))
+            )
+            self.remove_connection(oldest := next(iter(evicted)))
+            metrics.DROPPED_CONNECTIONS.inc()
+            oldest.close()
+
+    def remove_connection(self, connection: "AnonymousConnection") -> None:
+        if self.by_descriptor.get(connection.descriptor) is connection:
+            del self.by_descriptor[connection.descriptor]
+        if (connections := self._by_source.get(connection.source)) is not None:
+            connections.pop(connection, None)
+            if not connections:
+                del self._by_source[connection.source]
 
 
 class AnonymousConnection(ForwardingProtocol):
@@ -41,8 +70,10 @@ class AnonymousConnection(ForwardingProtocol):
         protocol: asyncio.BaseProtocol,
         enqueue: Callable[["AnonymousConnection"], None],
         connections: AnonymousConnections,
+        source: str,
     ) -> None:
         super().__init__(protocol)
+        self.source = source
         self._enqueue = enqueue
         self._connections = connections
         connections.free_bytes = min(connections.free_bytes + FREE_BYTES, MAX_TOTAL_FREE_BYTES)
@@ -53,15 +84,14 @@ class AnonymousConnection(ForwardingProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._descriptor = transport.get_extra_info("socket").fileno()
-        self._connections.by_descriptor[self._descriptor] = self
+        self.descriptor: int = transport.get_extra_info("socket").fileno()
+        self._connections.add_connection(self)
         self.restart_timeout()
         self._protocol.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.cancel_timeout()
-        if self._connections.by_descriptor.get(self._descriptor) is self:
-            del self._connections.by_descriptor[self._descriptor]
+        self._connections.remove_connection(self)
         super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
@@ -98,7 +128,7 @@ class AnonymousConnection(ForwardingProtocol):
 
     def remove_limit(self) -> None:
         self.cancel_timeout()
-        del self._connections.by_descriptor[self._descriptor]
+        self._connections.remove_connection(self)
         if not self._transport.is_closing():
             self._transport.set_protocol(self._protocol)
             self._deliver_buffer()

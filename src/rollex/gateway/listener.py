@@ -209,8 +209,8 @@ class ConnectionQueue:
 
     async def _start_protocol(self, source: str, connection: socket.socket) -> None:
         def create_protocol() -> AnonymousConnection:
-            enqueue = partial(self._add_turn, source)
-            return AnonymousConnection(self._create_protocol(), enqueue, self.anonymous_connections)
+            enqueue, connections = partial(self._add_turn, source), self.anonymous_connections
+            return AnonymousConnection(self._create_protocol(), enqueue, connections, source)
 
         # After a failure, the event loop closes the socket.
         with contextlib.suppress(OSError):

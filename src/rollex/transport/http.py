@@ -1,6 +1,7 @@
 """What every HTTP server and client shares."""
 
 import contextlib
+import logging
 import os
 from collections.abc import AsyncIterator
 from http import HTTPStatus
@@ -8,6 +9,7 @@ from ssl import SSLContext
 
 import aiohttp
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from rollex.protocol.messages import PROTOCOL_VERSION
 from rollex.transport.listeners import create_listeners
@@ -19,6 +21,15 @@ KEEPALIVE_TIMEOUT_S = 60.0
 # versions, and a TLS handshake costs as much as several samples (journal/gateway-cpu.md).
 DOWNLOAD_KEEPALIVE_TIMEOUT_S = 1800.0
 _SHUTDOWN_TIMEOUT_S = 0.1
+
+
+def _is_server_error(record: logging.LogRecord) -> bool:
+    """aiohttp logs a traceback for each malformed request, which could fill a disk."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+_server_logger = logging.getLogger(__name__)
+_server_logger.addFilter(_is_server_error)
 
 
 @contextlib.asynccontextmanager
@@ -33,6 +44,7 @@ async def open_app_runner(
         auto_decompress=False,
         handler_cancellation=True,
         keepalive_timeout=keepalive_timeout_s,
+        logger=_server_logger,
         shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()

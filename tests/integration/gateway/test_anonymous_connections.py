@@ -154,7 +154,7 @@ async def test_busy_gateway_answers_the_probes_of_another_gateway(turns, monkeyp
 async def test_allowances_of_many_connections_cannot_be_spent_at_once():
     protocol, queue, shared = mock.Mock(), [], anonymous.AnonymousConnections()
     connections = [
-        anonymous.AnonymousConnection(protocol, queue.append, shared) for _ in range(100)
+        anonymous.AnonymousConnection(protocol, queue.append, shared, "") for _ in range(100)
     ]
     for connection in connections:
         connection.connection_made(mock.Mock())
@@ -239,3 +239,31 @@ async def test_ban_closes_the_download_connections_of_only_that_worker(monkeypat
             assert await asyncio.wait_for(banned_reader.read(), WAIT_TIMEOUT_S) == b""
         writer.write(other_request)
         assert b" 200 OK" in await reader.readuntil(b"\r\n\r\n")
+
+
+async def test_address_with_most_anonymous_connections_loses_its_oldest(monkeypatch):
+    monkeypatch.setattr(anonymous, "MAX_ANONYMOUS_CONNECTIONS", 4)
+    async with open_memory_cluster() as cluster, contextlib.AsyncExitStack() as stack:
+        url, streams = URL(cluster.urls[0]), []
+        for host in ["127.0.0.2", *["127.0.0.1"] * 8]:
+            reader, writer = await asyncio.open_connection(url.host, url.port, local_addr=(host, 0))
+            stack.callback(writer.close)
+            writer.write(encode_request("/v1/address"))
+            await reader.readuntil(host.encode())
+            streams.append((reader, writer))
+
+        async def is_served(reader, writer):
+            writer.write(encode_request("/v1/address"))
+            try:
+                return bool(await reader.readuntil(b"200 OK"))
+            except (ConnectionError, asyncio.IncompleteReadError):
+                return False
+
+        assert [await is_served(*each) for each in streams] == [True, *[False] * 5, *[True] * 3]
+
+
+async def test_malformed_request_is_refused_without_a_log_entry(caplog):
+    async with open_memory_cluster() as cluster, open_connection(cluster) as (reader, writer):
+        writer.write(b"GET / HTTP/1.1\r\n" + bytes(range(1, 9)) + b"\r\n\r\n")
+        assert b" 400 " in await reader.readline()
+    assert not [record for record in caplog.records if record.exc_info]
