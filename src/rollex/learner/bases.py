@@ -1,9 +1,13 @@
 """Stores snapshots and merged deltas in the background. See journal/long-lived-bases.md."""
 
 import asyncio
+import contextlib
 import logging
+import mmap
+import tempfile
 from collections.abc import Awaitable, Callable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -61,11 +65,21 @@ class BasePublisher:
         # Nothing is due before this version.
         self._next_version = 0
         self._task: asyncio.Task[None] | None = None
+        self._is_file_unused = asyncio.Event()
+        self._is_file_unused.set()
 
     def follow_version(self, epoch: int, weights: Weights) -> None:
         """Start storing what is due at the published `weights`, unless an upload is running."""
         if weights.version >= self._next_version and (self._task is None or self._task.done()):
+            self._is_file_unused = is_file_unused = asyncio.Event()
+            if weights.path is None:
+                is_file_unused.set()
             self._task = asyncio.create_task(self._store_due_files(epoch, weights))
+            self._task.add_done_callback(lambda _: is_file_unused.set())
+
+    async def wait_until_file_is_unused(self) -> None:
+        """Return once no upload reads a trainer's file, which the trainer may then rewrite."""
+        await self._is_file_unused.wait()
 
     async def wait_for_uploads(self) -> None:
         if self._task is not None:
@@ -86,6 +100,8 @@ class BasePublisher:
             self._next_version = min(base_due, merge_due)
             if version < self._next_version:
                 return
+            weights = await copy_mapped_weights(weights)
+            self._is_file_unused.set()
             is_merged = await self._add_merged_delta(epoch, base.version, weights)
             if is_merged and version < base_due:
                 return
@@ -144,6 +160,26 @@ class BasePublisher:
     ) -> AddSnapshot:
         stored = await store_snapshot(uploader.put_public, weights, byte_scale=self._byte_scale)
         return AddSnapshot(epoch, StoredArtifact(*stored))
+
+
+async def copy_mapped_weights(weights: Weights) -> Weights:
+    """Return weights that outlast a rewrite of their file, which would raise SIGBUS in a reader.
+
+    The copy is a file without a name, beside the original. Without space for it, they are as given.
+    """
+
+    def copy_file(directory: Path) -> Weights:
+        with tempfile.TemporaryFile(dir=directory) as file:
+            file.write(weights.buffer)
+            file.flush()
+            buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        # With a path, an upload still checks the hash: the file may have changed before the copy.
+        return replace(weights, buffer=buffer)
+
+    if weights.path is not None:
+        with contextlib.suppress(OSError):
+            return await asyncio.to_thread(copy_file, weights.path.parent)
+    return weights
 
 
 def plan_versions(manifest: Manifest, interval: int, has_disk_limit: bool) -> tuple[int, int]:

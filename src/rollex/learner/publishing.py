@@ -167,6 +167,7 @@ class Publisher:
             return PublishVersion(epoch, seal_count, publication, wait_ms)
 
         await self._submit_with_uploads(build_command)
+        await self.bases.wait_until_file_is_unused()
         self.bases.follow_version(epoch, weights)
 
     async def add_checkpoint(

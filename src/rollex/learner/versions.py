@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from rollex.environments.references import SpooledProblems
+from rollex.learner.bases import copy_mapped_weights
 from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, TrainerState
 from rollex.learner.deferred_checkpoints import (
     DeferredCheckpoint,
@@ -203,7 +204,9 @@ class VersionChain:
         Each check downloads a version, so only two are made: of the first differing version whose
         weights the ledger still has, and of the latest.
         """
-        is_latest = weights.version == self.latest_version
+        is_latest, held = weights.version == self.latest_version, self._held_weights
+        if held and held.version == weights.version - 1 and not is_latest:
+            self._held_weights = await copy_mapped_weights(held)
         if self._has_measured_replay and not is_latest:
             return
         try:

@@ -34,7 +34,8 @@ async def load_weights(version: int, source: bytes | Path) -> Weights:
     """Hash a safetensors file. Raises `RefusedError` if it is malformed or not finite.
 
     A path is mapped, not copied. It may be deleted or replaced by a rename, but must not be
-    rewritten in place until the next version has been published. A mutable buffer is copied.
+    rewritten in place until the next version is published and its own checkpoint is committed.
+    A mutable buffer is copied.
     """
     path = source if isinstance(source, Path) else None
     buffer = map_file(source) if isinstance(source, Path) else bytes(source)
