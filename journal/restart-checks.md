@@ -31,6 +31,7 @@ The client cannot see whether a function reads a copy.
 | Require `confirm_weights` | Every existing loop would need a new call |
 
 **Chosen:** nothing waits, but such a checkpoint commits only after the next version. Every restart from it recomputes that version, so the mistake gives a refusal, never a step that is trained twice.
+A held checkpoint keeps its [marker](bug-313-copied-marker-deletes-checkpoints.md), so a kill meanwhile leaks no file.
 The trainer with that mistake then has no usable checkpoint; its published weights remain.
 
 **Still unchecked** in a loop that omits `confirm_weights`: a wrong restore of the latest version's checkpoint, and a function of live state whose commit the trainer forces after its update, with `wait_for_checkpoint`, a normal end of the block, or a version without a checkpoint while `is_checkpoint_due()`.

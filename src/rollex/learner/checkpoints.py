@@ -9,9 +9,10 @@ import json
 import os
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
 
 from blake3 import blake3
 
@@ -26,6 +27,39 @@ _WRITING_SUFFIX, _ABANDONED_SUFFIX = ".rollex-writing", ".rollex-abandoned"
 _LOCK_NAME, _IDENTITY_NAME = "lock", "identity"
 _CHUNK_BYTES = 2**22
 
+T = TypeVar("T")
+
+
+class WritingMarker:
+    """Says that no ledger names a checkpoint. Once its lock is free, the checkpoint is deleted."""
+
+    def __init__(self, checkpoint_path: Path) -> None:
+        self.path = Path(f"{checkpoint_path}{_WRITING_SUFFIX}")
+        self._lock: BinaryIO | None = None
+
+    def create_files(self) -> None:
+        self.path.mkdir()
+        self._lock = (self.path / _LOCK_NAME).open("xb")
+        _try_lock(self._lock)
+        (self.path / _IDENTITY_NAME).write_bytes(_identify_file(self._lock))
+        _sync_path(self.path / _IDENTITY_NAME)
+
+    def remove_files(self) -> None:
+        """Raise `OSError` if another process has taken the marker, and may have deleted files."""
+        (self.path / _IDENTITY_NAME).unlink()
+        _sync_path(self.path)
+        self.release_lock()
+        shutil.rmtree(self.path, ignore_errors=True)
+        _sync_path(self.path.parent)
+
+    def release_lock(self) -> None:
+        if self._lock is not None:
+            self._lock.close()
+
+
+# By checkpoint path, inside `call_keeping_marker`.
+_kept_markers: ContextVar[dict[str, WritingMarker] | None] = ContextVar("markers", default=None)
+
 
 @contextlib.contextmanager
 def create_checkpoint_path(parent_directory: Path | str, suffix: str = "") -> Iterator[Path]:
@@ -38,24 +72,37 @@ def create_checkpoint_path(parent_directory: Path | str, suffix: str = "") -> It
     parent.mkdir(parents=True, exist_ok=True)
     _delete_abandoned_paths(parent)
     path = parent / f"{secrets.token_hex(16)}{suffix}"
-    marker_path = Path(f"{path}{_WRITING_SUFFIX}")
-    marker_path.mkdir()
+    marker = WritingMarker(path)
     try:
-        with (marker_path / _LOCK_NAME).open("xb") as lock:
-            _try_lock(lock)
-            (marker_path / _IDENTITY_NAME).write_bytes(_identify_file(lock))
-            _sync_path(marker_path / _IDENTITY_NAME)
-            yield path
-            # This fails if another process has taken the marker, and so may have deleted files.
-            (marker_path / _IDENTITY_NAME).unlink()
-            _sync_path(marker_path)
+        marker.create_files()
+        yield path
+        if (kept_markers := _kept_markers.get()) is None:
+            marker.remove_files()
+        else:
+            kept_markers[str(path)] = marker
     except BaseException:
+        marker.release_lock()
         with contextlib.suppress(OSError):
             _delete_path(path)
-            _delete_path(marker_path)
+            _delete_path(marker.path)
         raise
-    shutil.rmtree(marker_path, ignore_errors=True)
-    _sync_path(parent)
+
+
+def call_keeping_marker(function: Callable[[], T]) -> tuple[T, WritingMarker | None]:
+    """Return the result of a checkpoint function, and its marker if `function` created its path.
+
+    Until the caller removes the marker, the checkpoint is deleted after a crash like a partial one.
+    """
+    markers: dict[str, WritingMarker] = {}
+    token = _kept_markers.set(markers)
+    try:
+        result = function()
+        uri = result.uri if isinstance(result, ExternalCheckpoint) else ""
+        return result, markers.pop(uri, None)
+    finally:
+        _kept_markers.reset(token)
+        for marker in markers.values():
+            marker.remove_files()
 
 
 def finish_checkpoint(path: Path | str) -> ExternalCheckpoint:
@@ -134,7 +181,7 @@ def _delete_abandoned_paths(parent: Path) -> None:
 
 def _delete_marker(checkpoint_path: Path) -> None:
     """Delete it, unless its writer is still running."""
-    marker_path = Path(f"{checkpoint_path}{_WRITING_SUFFIX}")
+    marker_path = WritingMarker(checkpoint_path).path
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         lock_path = marker_path / _LOCK_NAME
         if not lock_path.exists() or _try_lock(stack.enter_context(lock_path.open("r+b"))):

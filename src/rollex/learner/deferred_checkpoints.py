@@ -6,6 +6,8 @@ import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, check_checkpoint_type
+from rollex.learner.checkpoints import WritingMarker, call_keeping_marker
+from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import ReleaseCheckpoint
 from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
@@ -74,7 +76,7 @@ class DeferredCheckpoint:
 
     def __init__(self, ledger: LedgerClient) -> None:
         self._ledger = ledger
-        self._write_task: asyncio.Task[CheckpointContent] | None = None
+        self._write_task: asyncio.Task[tuple[CheckpointContent, WritingMarker | None]] | None = None
         self._task: asyncio.Task[None] | None = None
         # The URI of the last function's result, and those released since that function's start.
         self._uri: str | None = None
@@ -100,9 +102,17 @@ class DeferredCheckpoint:
     ) -> None:
         async def write_and_commit() -> None:
             try:
-                content = await write_task
+                content, marker = await write_task
             finally:
                 is_written.set()
+            try:
+                await commit_content(content, marker)
+            finally:
+                if marker is not None:
+                    marker.release_lock()
+
+        async def commit_content(content: CheckpointContent, marker: WritingMarker | None) -> None:
+            check_checkpoint_type("the checkpoint function's result", content)
             if isinstance(content, ExternalCheckpoint):
                 if content.uri in self._released_uris:
                     raise ConfigError(
@@ -112,13 +122,18 @@ class DeferredCheckpoint:
                 self._uri = content.uri
             await self._may_commit.wait()
             async with release_when_fenced(self._ledger, content):
+                if marker is not None:
+                    # After the run's end the ledger refuses a release, so the marker must stay.
+                    await fetch_run(self._ledger)
+                    await asyncio.to_thread(marker.remove_files)
                 await commit(content)
 
         assert self._task is None
         self._version, self._uri, self._released_uris = version, None, set()
         self._is_written = is_written = asyncio.Event()
         self._may_commit.set()
-        self._write_task = write_task = asyncio.create_task(call_checkpoint_function(function))
+        write = asyncio.to_thread(call_keeping_marker, function)
+        self._write_task = write_task = asyncio.create_task(write)
         self._task = asyncio.create_task(write_and_commit())
 
     def hold_commit(self, step: int) -> None:
@@ -163,7 +178,7 @@ class DeferredCheckpoint:
                 await asyncio.wait_for(task, _EXIT_TIMEOUT_S)
             else:
                 task.cancel()
-                await release_checkpoint(self._ledger, self._write_task.result())
+                await release_checkpoint(self._ledger, self._write_task.result()[0])
         except Exception as error:
             logger.warning("checkpoint %s may not be committed: %r", self._uri or "data", error)
         finally:

@@ -1,5 +1,6 @@
 """The client ties each checkpoint to its version, whatever mistake a trainer makes."""
 
+import asyncio
 import contextlib
 import math
 
@@ -7,11 +8,20 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from rollex import ConfigError, ExternalCheckpoint, RefusedError, TrainerState
+from rollex import (
+    ConfigError,
+    ExternalCheckpoint,
+    RefusedError,
+    TrainerState,
+    create_checkpoint_path,
+    finish_checkpoint,
+)
 from rollex.learner.distances import measure_distance
+from rollex.protocol.manifests import list_snapshots
 from rollex.protocol.queries import GetRun
 from rollex.protocol.settings import RetentionSettings
 from rollex.weights.files import fetch_weights
+from rollex.weights.publisher import store_snapshot
 from tests.integration.learner.test_deferred_checkpoints import (
     BATCH_SIZE,
     BlockedCheckpoint,
@@ -146,6 +156,48 @@ async def test_confirmed_weights_may_differ_only_by_the_rounding_of_an_export():
     manifest = (await harness.ledger.query(GetRun())).manifest
     weights = await fetch_weights(harness.learner._source, manifest, 2)
     assert bytes(weights.buffer) == build_weights(2)
+
+
+async def test_committed_checkpoint_and_a_functions_other_paths_have_no_marker(tmp_path):
+    def save_files():
+        for name in ("other", "checkpoint"):
+            with create_checkpoint_path(tmp_path, name) as path:
+                path.write_text(name)
+                checkpoint = finish_checkpoint(path)
+        return checkpoint
+
+    harness = await create_harness()
+    await publish_values(harness, [1], save_files)
+    await harness.learner.wait_for_checkpoint()
+    assert sorted(path.read_text() for path in tmp_path.iterdir()) == ["checkpoint", "other"]
+
+
+async def test_weights_file_may_be_rewritten_once_the_next_version_is_published(
+    tmp_path, monkeypatch, caplog
+):
+    async def store_later(*arguments, **options):
+        await may_store.wait()
+        return await store_snapshot(*arguments, **options)
+
+    harness, may_store = await create_harness(), asyncio.Event()
+    monkeypatch.setattr("rollex.learner.bases.store_snapshot", store_later)
+    for version in range(1, 21):
+        (path := tmp_path / f"{version % 2}.safetensors").write_bytes(build_weights(version))
+        await harness.learner.publish_version(TrainerState(path, b"checkpoint"))
+    may_store.set()
+    await harness.learner.wait_for_uploads()
+    manifest = (await harness.ledger.query(GetRun())).manifest
+    assert list_snapshots(manifest.artifacts)[-1].version == 16, caplog.text
+
+
+async def test_inexact_replay_may_alternate_between_two_weights_files(tmp_path):
+    harness = await create_harness(allow_inexact_replay=True)
+    await publish_values(harness, [1, 2, 3, 4, 5])
+    await harness.restart_learner()
+    for index, value in enumerate([1, 2.1, 3.1, 4.1, 5.5]):
+        (path := tmp_path / f"{index % 2}.safetensors").write_bytes(build_weights(value))
+        await harness.learner.publish_version(TrainerState(path))
+    assert not harness.learner.is_replaying
 
 
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16", "float32", "float64", "int8", "int64"])

@@ -5,6 +5,7 @@ import contextlib
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -25,6 +26,23 @@ with rollex.connect_learner_sync(sys.argv[1]) as client:
     with rollex.create_checkpoint_path(sys.argv[2]) as path:
         path.write_bytes(b"state")
         rollex.finish_checkpoint(path)
+    os._exit(0)
+"""
+
+
+KILLED_DEFERRING_TRAINER = """
+import os, sys, threading, time, rollex
+from tests.integration.learner.test_uncommitted_checkpoints import save_checkpoint
+from tests.support.cluster import build_trainer_state
+with rollex.connect_learner_sync(sys.argv[1]) as client:
+    client.open_session(None)
+    has_claim = threading.Event()
+    function = lambda: has_claim.wait() and save_checkpoint(sys.argv[2])
+    client.publish_version(rollex.TrainerState(build_trainer_state(1).weights, function))
+    client.seal_batch(client.claim_samples(1))
+    has_claim.set()
+    while client.is_checkpoint_pending:
+        time.sleep(0.01)
     os._exit(0)
 """
 
@@ -55,7 +73,15 @@ async def test_successor_deletes_the_checkpoint_of_a_killed_trainer(cluster, tmp
     assert not await run_successor(cluster.config_path, directory)
 
 
-@mark_known_issue("the ledger refuses the release as a command of another run")
+async def test_successor_deletes_a_checkpoint_that_waited_for_the_next_version(cluster, tmp_path):
+    directory = tmp_path.resolve() / "checkpoints"
+    await train_steps(cluster.config_path, 0)
+    command = [sys.executable, "-c", KILLED_DEFERRING_TRAINER, cluster.config_path, directory]
+    await asyncio.to_thread(subprocess.run, command, check=True, cwd=Path(__file__).parents[3])
+    assert b"state" in [path.read_bytes() for path in directory.iterdir() if path.is_file()]
+    assert not await run_successor(cluster.config_path, directory)
+
+
 async def test_successor_deletes_the_pending_checkpoint_of_an_ended_run(cluster, tmp_path):
     directory, has_run_ended = tmp_path.resolve() / "checkpoints", threading.Event()
 

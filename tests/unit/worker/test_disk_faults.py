@@ -44,7 +44,7 @@ def fill_disk(patch):
 
     failures = []
     patch.setattr(Path, "write_bytes", fail_write)
-    patch.setattr(files, "replace_file", fail_write)
+    patch.setattr(files, "_rename_file", fail_write)
     return failures
 
 
