@@ -13,6 +13,8 @@ A ledger that has a record of the backups before this one, and not of this one, 
 
 **Wrong guess.** Preserving only a backup that has a run is not enough. One taken between two runs is the only copy of the last checkpoint once the next run has released it.
 
+**Found on the way.** tests/unit/admin/test_interrupted_backups.py showed that the repeat of a killed update linked the new archive into the preserved copy, where it hid the old one. Each archive now gets its own copy.
+
 **Cost.** Up to two preserved copies of a path for each `run new`, and one after a restore from another path. A backup decodes every cell's previous state, not only cell 0's.
 
 **Tests.** The last five of tests/unit/admin/test_superseded_backups.py.

@@ -10,7 +10,6 @@ import contextlib
 import errno
 import io
 import logging
-import os
 import re
 import shutil
 import tarfile
@@ -21,6 +20,7 @@ from typing import Protocol
 
 import msgspec
 
+from rollex.cluster.files import delete_file, has_entry
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.atomic_files import lock_output_file, write_atomically
@@ -156,20 +156,24 @@ def list_archive_paths(path: Path) -> list[Path]:
     try:
         if path.is_dir():
             return [archive_path for _, archive_path in _list_archives(path)]
-        return [path] if path.is_file() and path.stat().st_size else []
+        return [path] if has_entry(path) and path.stat().st_size else []
     except OSError as error:
         raise RollexError(f"cannot read {path}: {error}") from error
 
 
-def duplicate_backup(path: Path, name: str) -> Path:
-    """Copy a backup directory to its subdirectory `name`, or a file to one with that suffix."""
+def duplicate_backup(path: Path, name: str, archive_path: Path | None = None) -> Path:
+    """Copy a backup directory to its subdirectory `name`, or a file to one with that suffix.
+
+    `archive_path` selects one of a directory's archives, which a newer one would hide in the copy.
+    """
     try:
         if not path.is_dir():
             copy_path = path.with_name(f"{path.name}.{name}")
             _link_or_copy_files({path: copy_path})
             return copy_path
         # The archives come last, since one of 0.5.0 does not list the blobs that it needs.
-        for names in (_list_member_names(path), [each.name for _, each in _list_archives(path)]):
+        archive_paths = [archive_path] if archive_path else list_archive_paths(path)
+        for names in (_list_member_names(path), [each.name for each in archive_paths]):
             _link_or_copy_files({path / each: path / name / each for each in names})
     except OSError as error:
         raise RollexError(f"cannot preserve the previous backup in {path}: {error}") from error
@@ -231,6 +235,8 @@ def _list_archives(directory: Path) -> list[tuple[int, Path]]:
 
 def _replace_archives(directory: Path, states: Sequence[bytes], blob_names: set[str]) -> None:
     """Write the archive of `states`, and then delete every file of the earlier backups."""
+    # An interrupted update may have left blobs whose names are not yet durable.
+    _sync_blob_directories(directory)
     earlier_archives = _list_archives(directory)
     sequence_number = earlier_archives[0][0] + 1 if earlier_archives else 1
     # The digest keeps the names distinct if `directory` is emptied, and its copy is not.
@@ -238,8 +244,14 @@ def _replace_archives(directory: Path, states: Sequence[bytes], blob_names: set[
     with _create_archive(directory / name) as archive:
         ArchiveWriter(archive, *states, blob_names=sorted(blob_names))
     for _, path in earlier_archives:
-        path.unlink()
+        delete_file(path)
     _delete_unlisted_files(directory, ())
+    _sync_blob_directories(directory)
+
+
+def _sync_blob_directories(directory: Path) -> None:
+    for visibility in _BLOB_FLAGS:
+        Disk().sync_directory(directory / visibility)
 
 
 def _delete_unlisted_files(directory: Path, spared_digests: Container[bytes]) -> None:
@@ -303,11 +315,11 @@ def _format_member_name(digest: bytes, is_public: bool) -> str:
 
 def _list_member_names(directory: Path) -> list[str]:
     return [
-        f"{visibility}/{name}"
+        f"{visibility}/{path.name}"
         for visibility in _BLOB_FLAGS
-        if (directory / visibility).is_dir()
-        for name in os.listdir(directory / visibility)  # noqa: PTH208
-        if _DIGEST_PATTERN.fullmatch(name)
+        if has_entry(directory / visibility)
+        for path in (directory / visibility).iterdir()
+        if _DIGEST_PATTERN.fullmatch(path.name)
     ]
 
 

@@ -12,13 +12,14 @@ import msgspec
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT, Config
+from rollex.cluster.files import has_entry
 from rollex.exchange.root.backups import adopt_checkpoints, list_needed_checkpoints
 from rollex.exchange.root.state import RootState
 from rollex.ledger.client.replica_protocol import Method
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import ListNeededCheckpoints
-from rollex.protocol.records import Checkpoint
+from rollex.protocol.records import UNKNOWN_CHECKPOINTS, Checkpoint
 from rollex.transport.client import RpcClient
 
 _WRITE_TIMEOUT_S = 5.0
@@ -51,11 +52,18 @@ async def write_checkpoint_record(config: Config, ledger: LedgerClient, root: Ro
 
 
 def adopt_recorded_checkpoints(config: Config, root: RootState) -> None:
-    """Read the record of each node that has run on this machine."""
+    """Read the record of each node that has run on this machine.
+
+    Without one, nothing shows which checkpoints later backups name, and the ledger records that.
+    """
+    has_record = False
     for path in map(config.get_checkpoint_record_path, range(LEDGER_NODE_COUNT)):
         try:
-            if path.exists():
+            if has_entry(path):
                 checkpoints = msgspec.json.decode(path.read_bytes(), type=list[Checkpoint])
                 adopt_checkpoints(root, checkpoints)
+                has_record = True
         except (OSError, ValueError, msgspec.DecodeError) as error:
             _logger.warning("ignoring %s, which lists the checkpoints of backups: %s", path, error)
+    if not has_record:
+        adopt_checkpoints(root, [UNKNOWN_CHECKPOINTS])

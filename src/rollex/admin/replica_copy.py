@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import tempfile
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -26,6 +27,8 @@ from rollex.storage.replica_storage import ReplicaStorage
 CATCH_UP_TIMEOUT_S = 30.0
 CATCH_UP_POLL_INTERVAL_S = 0.05
 
+_logger = logging.getLogger(__name__)
+
 
 class SourceChangedError(RollexError):
     """The running cluster deleted something before it was copied."""
@@ -48,12 +51,37 @@ class ReplicaCopy:
 
 
 async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | None) -> ReplicaCopy:
-    """The copy has every entry that was committed before the call. None chooses any node."""
+    """The copy has every entry that was committed before the call. None chooses any node.
+
+    A replica never rereads its files, so those of a healthy node may be damaged. If they give no
+    such copy, the other nodes are tried.
+    """
     node = await _wait_for_durable_commits(ledger, node_index)
+    tried_indexes = set()
+    while True:
+        try:
+            return await _copy_node(ledger, cell_id, node)
+        except SourceChangedError as error:
+            tried_indexes.add(node.node_index)
+            nodes = filter(None, await ledger.get_node_statuses())
+            others = [n for n in nodes if n.has_current_log and n.node_index not in tried_indexes]
+            if not others:
+                raise
+            _logger.warning(
+                "%s, so another node is copied. If this repeats, restart node %d, which then "
+                "repairs its files",
+                error,
+                node.node_index,
+            )
+        other_index = min(others, key=lambda each: each.role == "leader").node_index
+        node = await _wait_for_durable_commits(ledger, other_index)
+
+
+async def _copy_node(ledger: LedgerClient, cell_id: bytes, node: NodeStatus) -> ReplicaCopy:
     durable, chunks = await _load_replica(ledger, cell_id, node.node_index)
     entry_count = max(0, _get_durable_commit_index(node) - durable.snapshot.index)
     if len(durable.entries) < entry_count:
-        raise SourceChangedError("the copied log lacks committed entries")
+        raise SourceChangedError(f"the log of node {node.node_index} lacks committed entries")
     return ReplicaCopy(_decode_snapshot(chunks), durable.entries[:entry_count])
 
 
@@ -94,7 +122,9 @@ async def _load_replica(
             with contextlib.closing(storage):
                 return await asyncio.to_thread(storage.load_state)
         except CorruptDataError as error:
-            raise SourceChangedError(f"the copied files do not load: {error}") from error
+            raise SourceChangedError(
+                f"the files of node {node_index} do not load: {error}"
+            ) from error
 
 
 @contextlib.contextmanager
@@ -150,4 +180,4 @@ async def _download_files(ledger: LedgerClient, node_index: int, directory: Path
         except RefusedError as error:
             if error.reason is not Reason.NOT_FOUND:
                 raise
-            raise SourceChangedError(error.detail) from error
+            raise SourceChangedError(f"node {node_index}: {error.detail}") from error

@@ -13,6 +13,7 @@ from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.cluster.clients import Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
+from rollex.cluster.files import delete_tree, has_entry
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from rollex.exchange.backups import (
     RESTORED_RUN_ID_PREFIX_BYTES,
@@ -23,6 +24,7 @@ from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State
 from rollex.ledger.replica.restored_state import write_pending_snapshot
 from rollex.protocol.errors import ConfigError, CorruptDataError, RefusedError, RollexError
+from rollex.storage.atomic_files import lock_output_file
 from rollex.storage.blob_batch import Blob
 from rollex.storage.disk import Disk
 from rollex.storage.pack_directory import PackDirectory
@@ -50,11 +52,19 @@ async def restore_node(
     nodes = await clients.cells[config.cell_index].ledger.get_node_statuses()
     if running := [node.node_index for node in nodes if node]:
         raise RollexError(f"ledger nodes {running} are running; a restore needs all three stopped")
-    if directory.exists():
+    Disk().create_directory(directory.parent)
+    with lock_output_file(directory):
+        return await _write_node_directory(config, directory, path, run_id)
+
+
+async def _write_node_directory(
+    config: Config, directory: Path, path: Path, run_id: bytes | None
+) -> list[State]:
+    if has_entry(directory):
         raise RollexError(f"{directory} exists; move it away to replace it with the backup")
     partial_directory = directory.with_name(f"{directory.name}.partial")
-    shutil.rmtree(partial_directory, ignore_errors=True)
     try:
+        delete_tree(partial_directory)
         with read_backup(path) as (encoded_states, blobs):
             states = _restore_states(config, encoded_states, run_id)
             adopt_sibling_checkpoints(states[0].root, path)

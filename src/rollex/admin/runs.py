@@ -15,6 +15,7 @@ from rollex.admin.cells import list_cell_indexes, update_cell
 from rollex.admin.samples import create_file_source
 from rollex.admin.suspicions import wait_for_confirmations
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.cluster.files import has_entry
 from rollex.ledger.client.run_watcher import check_run_id
 from rollex.ledger.client.staging import pin_artifacts, pin_restart_point
 from rollex.policies import load_policy
@@ -171,7 +172,7 @@ def _describe_other_runs(points: list[RestartPoint]) -> str:
 
 
 def _check_absent(path: Path) -> None:
-    if path.exists():
+    if has_entry(path):
         raise RollexError(f"{path} exists; choose another name")
 
 

@@ -120,7 +120,7 @@ def preserve_superseded_backup(
     lost_digests: Container[bytes] = (),
     start_run_id: bytes = b"",
 ) -> None:
-    """Duplicate the backup at `path`, unless the states contain what each of its archives does.
+    """Duplicate each archive of the backup at `path`, unless the states contain what it does.
 
     `start_run_id` is the run in which the command began.
     """
@@ -138,11 +138,10 @@ def preserve_superseded_backup(
             digest, content = compute_digest(summary.encoded_root), lost_content
         else:
             continue
-        copy_path = duplicate_backup(path, SUPERSEDED_PREFIX + digest.hex()[:16])
+        copy_path = duplicate_backup(path, SUPERSEDED_PREFIX + digest.hex()[:16], archive_path)
         _logger.warning(
             "the previous backup in %s has %s, and is preserved as %s", path, content, copy_path
         )
-        return
 
 
 def _measure_progress(state: State) -> tuple[int, ...]:

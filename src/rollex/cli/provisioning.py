@@ -199,7 +199,10 @@ def prepare_root(
     with _change_fleet(path, words, certificates=certificate_directory) as change:
         hosts = rotation.prepare_root(path, certificate_directory, change)
     _print_hosts(hosts, _HOST_CREDENTIALS_PATH)
-    print("Give the new ca-certificate.pem to relays, Prometheus and browsers as well.")
+    if rotation.has_new_authority(path):
+        print("Give the new ca-certificate.pem to relays, Prometheus and browsers as well.")
+    else:
+        print("Your CA stays, and its certificates stay valid. To replace it, pass --certificates.")
     print("Once every host has the new credentials, run `rollex credentials rotate`.")
 
 

@@ -27,6 +27,7 @@ from rollex.cluster.config.credentials import (
 from rollex.cluster.config.schema import Config, is_loopback
 from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.cluster.logs import configure_logging
+from rollex.cluster.marker_directory import find_marker_directory
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.cluster.upgrades import check_directory_is_prepared
@@ -118,7 +119,7 @@ def build_store_marker(config: Config, node_index: int) -> StoreMarker:
     # A copy of a local cluster may run beside the original, with the same cluster ID.
     key = load_secret(config, Credential.CLUSTER_ID) + bytes(directory.absolute())
     name = f"{compute_digest(key).hex()}.store-marker"
-    return StoreMarker(directory, config.ledger.marker_directory / name)
+    return StoreMarker(directory, find_marker_directory(config) / name)
 
 
 def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
@@ -128,7 +129,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
     return ReplicaOptions(
         node_index=node_index,
         directory=config.get_node_directory(node_index) / REPLICA_DIRECTORY_NAME,
-        marker_directory=config.ledger.marker_directory,
+        marker_directory=find_marker_directory(config),
         listen_address=_get_listen_address(config, cell.replica_addresses[node_index]),
         replica_addresses=cell.replica_addresses,
         security=load_security(config, Role.LEDGER, is_server=True),

@@ -73,6 +73,7 @@ from rollex.protocol.queries import (
     ListReleasedCheckpoints,
     RunView,
 )
+from rollex.protocol.records import UNKNOWN_CHECKPOINTS
 from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.run import Problem
 from rollex.protocol.settings import RunSettings
@@ -427,8 +428,17 @@ class LearnerClient(LoopOwner):
 
     @run_on_own_loop
     async def list_needed_checkpoints(self) -> set[str]:
-        """Return the URIs of the external checkpoints that the run or a recent backup names."""
+        """Return the URIs of the external checkpoints that the run or a recent backup names.
+
+        Raise `RefusedError` if the ledger was restored without the list of the later backups.
+        """
         checkpoints = await self._ledger.query(ListNeededCheckpoints())
+        if UNKNOWN_CHECKPOINTS in checkpoints:
+            raise RefusedError(
+                Reason.NOT_FOUND,
+                "the ledger was restored without backup-checkpoints-INDEX.json, so later backups "
+                "may need any checkpoint; delete only those of list_released_checkpoints()",
+            )
         return {
             checkpoint.location
             for checkpoint in checkpoints

@@ -117,6 +117,10 @@ class Checkpoint(Struct, frozen=True):
     location: StoredFile | str
 
 
+# In the needed checkpoints of a restored ledger, it stands for those of unknown later backups.
+UNKNOWN_CHECKPOINTS = Checkpoint(0, bytes(32), "rollex:unknown-backups")
+
+
 class DiskReservation(Struct, frozen=True):
     """The largest files that a learner's session will upload."""
 

@@ -1,8 +1,10 @@
 import asyncio
+import contextlib
 import os
 import re
 import shutil
 import tarfile
+from pathlib import Path
 from unittest import mock
 
 import msgspec
@@ -19,7 +21,7 @@ from rollex.cluster.trainer import connect_learner
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.ledger.client.samples import read_samples
 from rollex.protocol.commands import CreateInvite, EndStaging, Intake, RecordBackup
-from rollex.protocol.errors import Reason, RollexError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import GetRun
 from tests.support.cluster import (
@@ -33,6 +35,7 @@ from tests.support.cluster import (
     train_steps,
     wait_for_status,
 )
+from tests.support.known_issues import mark_known_issue
 from tests.support.scenario import poll_until
 
 
@@ -425,3 +428,44 @@ async def test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere(
     await restore_cluster(cluster, paths[0])
     async with connect_learner(cluster.config_path) as client:
         assert await client.list_needed_checkpoints() == {"uri-1", "uri-2"}
+
+
+async def restore_without_later_backup(cluster, tmp_path, change_record):
+    """Return the needed URIs, or None if the ledger refuses to list them."""
+    paths = [tmp_path / name / "backup.tar" for name in ("older", "newer")]
+    record_path, records = cluster.config.get_checkpoint_record_path(0), []
+    async with connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_state(0))
+        for path in paths:
+            await client.publish_version(build_state(client.step + 1))
+            path.parent.mkdir()
+            await run_rollex("backup", "create", path, "--config", cluster.directory)
+            records.append(record_path.read_bytes())
+    for name in ("gateway-0", "verifier-0"):
+        await cluster.stop_process(name)
+    for index in range(LEDGER_NODE_COUNT):
+        cluster.config.get_checkpoint_record_path(index).unlink()
+    change_record(record_path, records[0])
+    await restore_cluster(cluster, paths[0])
+    async with connect_learner(cluster.config_path) as client:
+        with contextlib.suppress(RefusedError):
+            return await client.list_needed_checkpoints()
+    return None
+
+
+@pytest.mark.parametrize(
+    "change_record",
+    [
+        pytest.param(lambda _path, _content: None, id="new machine"),
+        pytest.param(
+            Path.write_bytes,
+            id="node that missed the backup",
+            marks=mark_known_issue("a restore cannot tell that its node's record is outdated"),
+        ),
+    ],
+)
+async def test_a_restored_ledger_gives_no_list_that_omits_a_later_backup(
+    cluster, tmp_path, change_record
+):
+    uris = await restore_without_later_backup(cluster, tmp_path, change_record)
+    assert uris is None or "uri-2" in uris

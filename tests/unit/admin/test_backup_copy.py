@@ -37,6 +37,7 @@ async def test_event_loop_runs_while_a_blob_is_checked_or_written(monkeypatch, t
 async def test_attempt_is_repeated_if_its_node_stops_answering(monkeypatch):
     monkeypatch.setattr(replica_copy, "_wait_for_durable_commits", AsyncMock())
     ledger = Mock(list_files=AsyncMock(side_effect=UnavailableError("silent for 2 s")))
+    ledger.get_node_statuses = AsyncMock(return_value=[None] * 3)
     with pytest.raises(replica_copy.SourceChangedError, match="silent for 2 s"):
         await replica_copy.copy_replica(ledger, bytes(16), 0)
 

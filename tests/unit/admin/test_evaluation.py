@@ -1,7 +1,9 @@
 """An evaluation's figures and its log, without a cluster."""
 
 import itertools
+import os
 import statistics
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -92,3 +94,16 @@ def test_components_that_are_too_large_or_malformed_are_empty():
     assert encode_components({"a" * 600: 1.0}) == b""
     for data in (b"\xc1", b"\x81\xa1\xff\x01", b"\x01"):
         assert decode_components(data) == {}
+
+
+def test_log_is_written_to_new_blocks_while_the_weights_exist(directory):
+    """After a failed sync, the old file's pages may be only in the cache."""
+    append_sample(directory, 0, 0, reward=1.0)
+    log_path = directory.path / "samples.log"
+    (directory.path / "weights.safetensors").write_bytes(b"weights")
+    with log_path.open("rb") as old_file:
+        with mock.patch("os.fsync", side_effect=OSError), pytest.raises(RollexError):
+            directory.rewrite_log()
+        directory.rewrite_log()
+        assert not os.path.samestat(os.fstat(old_file.fileno()), log_path.stat())
+        assert log_path.read_bytes() == old_file.read()

@@ -179,7 +179,7 @@ def test_a_process_keeps_its_secrets_while_their_file_is_incomplete(tmp_path, mo
     security = load_security(create_local_cluster(tmp_path))
     for _ in range(MAX_SECRET_COUNT - 1):
         rotate_credentials(tmp_path / "rollex.toml", None)
-    with pytest.raises(ConfigError, match="retire"):
+    with pytest.raises(ConfigError, match=r"every host.*Only once all have them.*retire"):
         rotate_credentials(tmp_path / "rollex.toml", None)
     secrets = security.list_secrets(Role.OPERATOR)
     assert len(set(secrets)) == MAX_SECRET_COUNT
@@ -246,7 +246,7 @@ async def test_a_supplied_authority_is_replaced_only_by_the_steps_in_order(tmp_p
         with pytest.raises(ConfigError, match="would reject"):
             rotate_credentials(path, certificate_directory)
     rotate_credentials(path, tmp_path / "new")
-    with pytest.raises(ConfigError, match="retire` first"):
+    with pytest.raises(ConfigError, match=r"two trust roots.*Only once all have them"):
         prepare_root(path, None)
     retire_credentials(path)
     installed = {path.read_text() for path in tmp_path.glob("fleet/**/ca-certificate.pem")}
@@ -293,3 +293,32 @@ async def test_worker_trusts_the_next_authority_before_any_host_uses_it(tmp_path
     assert build_invite(load_config(path)).ca_certificate in trust.list_authorities()
     signer = create_signer_loader(load_config(ledger_host))()
     assert trust.open_document(signer.sign_document(DOCUMENT), PluginSpec) == DOCUMENT
+
+
+async def test_supplied_certificate_of_a_gateway_needs_a_name_of_its_urls(tmp_path):
+    flag, fleet = supply_certificates(tmp_path / "own"), tmp_path / "fleet"
+    urls = '--set=gateway.urls=["https://public.example"]'
+    result = await run_rollex("init", fleet, *INIT_FLAGS, flag, urls, exit_code=2)
+    assert "not valid for public.example" in result.stderr
+    await run_rollex("init", fleet, *INIT_FLAGS, flag)
+    update_config_file(fleet / "rollex.toml", {"gateway.urls": ["https://public.example"]})
+    for step in (prepare_root, rotate_credentials):
+        with pytest.raises(ConfigError, match="not valid for public"):
+            step(fleet / "rollex.toml", tmp_path / "own")
+    update_config_file(fleet / "rollex.toml", {"gateway.urls": ["https://a", "https://b"]})
+    rotate_credentials(fleet / "rollex.toml", tmp_path / "own")
+
+
+async def test_hosts_end_with_only_the_certificate_of_the_last_supplied_authority(tmp_path):
+    old_flag, _ = (supply_certificates(tmp_path / name) for name in ("old", "new"))
+    with (tmp_path / "old/ca-certificate.pem").open("a") as file:
+        file.write((tmp_path / "old/ca-key.pem").read_text())
+    await run_rollex("init", tmp_path / "fleet", *INIT_FLAGS, old_flag)
+    paths, path = list(tmp_path.glob("fleet/**/ca-certificate.pem")), tmp_path / "fleet/rollex.toml"
+    assert not any("PRIVATE" in each.read_text() for each in paths)
+    for certificate_directory in (tmp_path / "new", None):
+        prepare_root(path, certificate_directory)
+    rotate_credentials(path, tmp_path / "new")
+    retire_credentials(path)
+    expected = (tmp_path / "new/ca-certificate.pem").read_text()
+    assert {each.read_text() for each in paths} == {expected}

@@ -1,6 +1,6 @@
 """An evaluation's directory: its plan, a log of its samples and, until it ends, its weights."""
 
-import os
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
@@ -10,6 +10,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from rollex.admin.samples import SampleContent
+from rollex.cluster.files import delete_file, has_entry
 from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import SamplingParameters
@@ -95,9 +96,9 @@ class EvaluationDirectory:
 
     def find_plan(self, inputs: Inputs) -> Plan | None:
         """Return the stored plan, or None if there is none. Raise if it has other `inputs`."""
-        if not self._plan_path.exists():
+        if not has_entry(self._plan_path):
             for path in (self._log_path, self._weights_path):
-                if path.exists():
+                if has_entry(path):
                     raise RollexError(f"{path} belongs to no evaluation; choose another --output")
             return None
         plan = self.read_plan()
@@ -121,7 +122,7 @@ class EvaluationDirectory:
 
     def read_weights(self, plan: Plan) -> Weights | None:
         """Return None if the file is absent or has another hash than `plan`."""
-        if not self._weights_path.exists() or not (size := self._weights_path.stat().st_size):
+        if not has_entry(self._weights_path) or not (size := self._weights_path.stat().st_size):
             return None
         with self._weights_path.open("rb") as file:
             buffer = read_to_shared_buffer(file, size, None)
@@ -132,11 +133,24 @@ class EvaluationDirectory:
         with write_atomically(self._weights_path) as partial_path:
             partial_path.write_bytes(weights.buffer)
 
+    def rewrite_log(self) -> None:
+        """Make the log durable, if the weights that can replace a lost sample are still there.
+
+        A sync would not do: after a failed one, the page cache keeps data that the disk lacks, and
+        the next sync succeeds.
+        """
+        if has_entry(self._weights_path) and has_entry(self._log_path):
+            with (
+                write_atomically(self._log_path) as partial_path,
+                self._log_path.open("rb") as source,
+                partial_path.open("wb") as destination,
+            ):
+                # `copyfile` may share the source's blocks instead of writing new ones.
+                shutil.copyfileobj(source, destination)
+
     def delete_weights(self) -> None:
-        """Sync the log first: without the weights, a lost sample may be irreplaceable."""
-        with self._log_path.open("ab") as file:
-            os.fsync(file.fileno())
-        self._weights_path.unlink(missing_ok=True)
+        """Call it only if the log was complete after `rewrite_log`."""
+        delete_file(self._weights_path)
 
     def append_sample(self, sample: EvaluationSample) -> None:
         """A record starts with the line break, so it never continues a partly written one."""
@@ -149,7 +163,7 @@ class EvaluationDirectory:
 
     def iterate_samples(self, plan: Plan, sample_type: type[S]) -> Iterator[S]:
         """Yield the last intact record of each key of `plan` that has one, in order of key."""
-        if not self._log_path.exists():
+        if not has_entry(self._log_path):
             return
         key_decoder, decoder = msgspec.json.Decoder(_KeyFields), msgspec.json.Decoder(sample_type)
         offsets: dict[SampleKey, int] = {}

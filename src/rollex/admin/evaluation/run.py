@@ -92,6 +92,7 @@ async def run_evaluation(
                 recorder = _Recorder(directory, sample_count, len(keys), report_progress)
                 evaluator = Evaluator(inputs, stored, indexes, policy, runners)
                 await evaluator.evaluate_samples(weights, keys, recorder.record_sample)
+        await asyncio.to_thread(directory.rewrite_log)
         results = await asyncio.to_thread(compute_results, directory)
         if results.scored_count == sample_count:
             directory.delete_weights()

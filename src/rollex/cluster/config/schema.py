@@ -1,6 +1,7 @@
 """The typed configuration: defaults, then a TOML file, then overrides from flags."""
 
 import ipaddress
+import os
 import re
 import tomllib
 from collections import Counter
@@ -47,7 +48,7 @@ class LedgerConfig(_Table, frozen=True):
     store_addresses: _NodeAddresses
     # The index of this machine in both lists.
     node_index: Annotated[int, Meta(ge=0, lt=LEDGER_NODE_COUNT)] | None = None
-    # Must be memory-backed, so that a marker cannot outlive the page cache that it describes.
+    # See `cluster.marker_directory`.
     marker_directory: Path = DEFAULT_MARKER_DIRECTORY
 
     def __post_init__(self) -> None:
@@ -85,6 +86,8 @@ def _parse_url(key: str, url: str) -> tuple[str, str]:
     parts = urlsplit(url)
     if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
         raise ValueError(f"{key} has {url!r}, which is not https://HOST[:PORT]")
+    if not parts.hostname.isascii():
+        raise ValueError(f"{key} has {url!r}; write its host in the ASCII form, as xn--...")
     return parts.scheme, parts.hostname
 
 
@@ -216,6 +219,12 @@ class Config(_Table, frozen=True):
             )
         if self.cell_index > len(self.cells):
             raise ValueError(f"cell_index is {self.cell_index}; the last cell is {len(self.cells)}")
+        marker_directory = Path(os.path.normpath(self.ledger.marker_directory))
+        if marker_directory.is_relative_to(os.path.normpath(self.data_directory)):
+            raise ValueError(
+                f"ledger.marker_directory {marker_directory} is inside data_directory, so an old "
+                "copy of the data would pass for the current one"
+            )
         addresses = self.list_ledger_addresses()
         _check_addresses(addresses)
         for host in [self.listen_host, *(parse_address(address)[0] for address in addresses)]:
@@ -296,7 +305,10 @@ def parse_config(text: str, path: Path, overrides: Mapping[str, Any] | None = No
     def resolve_path(_type: type, value: Any) -> Path:
         if not isinstance(value, str | Path):
             raise TypeError(f"Expected a path, got `{type(value).__name__}`")
-        return path.parent / Path(value).expanduser()
+        try:
+            return path.parent / Path(value).expanduser()
+        except RuntimeError as error:
+            raise ValueError("No such home directory") from error
 
     default_paths = {"data_directory": "data", "credentials_directory": "credentials"}
     tables = default_paths | _parse_toml(text, path)

@@ -71,6 +71,18 @@ def issue_certificate(ca_directory: Path, output_directory: Path, hosts: Sequenc
     _write_pair(output_directory, Credential.CERTIFICATE, certificate, Credential.KEY, key)
 
 
+def write_authorities(output_directory: Path, *source_directories: Path) -> None:
+    """Copy only the certificates, since a supplied file may also have the private key."""
+    blocks = dict.fromkeys(
+        certificate.public_bytes(serialization.Encoding.PEM)
+        for source in source_directories
+        for certificate in x509.load_pem_x509_certificates(
+            read_credential(source, Credential.CA_CERTIFICATE)
+        )
+    )
+    write_credential(output_directory, Credential.CA_CERTIFICATE, b"".join(blocks))
+
+
 def check_certificate(
     ca_directory: Path, certificate_file: Path, key_file: Path, host: str
 ) -> None:

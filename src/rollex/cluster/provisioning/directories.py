@@ -1,6 +1,7 @@
 """Create a cluster's configuration and credentials, for one machine or for named hosts."""
 
 import contextlib
+import logging
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,7 +13,6 @@ from msgspec.structs import replace
 from rollex.cluster.config.credentials import (
     Credential,
     list_limited_roles,
-    read_credential,
     read_voter,
     write_credential,
 )
@@ -39,6 +39,7 @@ from rollex.cluster.provisioning.certificates import (
     check_certificate,
     generate_authority,
     issue_certificate,
+    write_authorities,
 )
 from rollex.cluster.provisioning.changes import (
     HOSTS_DIRECTORY_NAME,
@@ -71,6 +72,8 @@ HOST_DATA_DIRECTORY = "/var/lib/rollex"
 _CELL_ROLES = (Role.LEDGER, Role.GATEWAY, Role.VERIFIER)
 _LEDGER_NODES = "the ledger nodes of a cell"
 _VOTERS = "the verifier hosts of a cell"
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -185,6 +188,13 @@ def create_distributed_cluster(
     for cell_config in parse_new_config(path, values).list_cells():
         hosts = (host for host in _list_ledger_hosts(cell_config) if not is_loopback(host))
         check_distinct_hosts(hosts, (), _LEDGER_NODES)
+    if certificate_directory is not None:
+        config = parse_new_config(path, values)
+        for host in host_cell.hosts_by_role[Role.GATEWAY]:
+            host_directory = get_host_directory(path, host)
+            check_gateway_certificate(
+                config, certificate_directory, certificate_directory, host_directory
+            )
     with _create_operator_directory(directory, values, certificate_directory):
         for cell in remote_cells:
             add_cell(path, cell, [], certificate_directory)
@@ -246,6 +256,7 @@ def write_host_directory(
         voters = list_voters(list_host_directories(config_path), cell_index)
         check_distinct_hosts([host], {voter.host for voter in voters} - {host}, _VOTERS)
     overrides = {"cell_index": cell_index}
+    _check_supplied_files(config_path, overrides, host, roles, certificate_directory)
     directory = _write_host(
         config_path, host, roles, certificate_directory, overrides, is_cluster_new, is_standby
     )
@@ -368,6 +379,32 @@ def check_supplied_certificates(
         check_certificate(ca_directory, *_get_supplied_files(certificate_directory, host), host)
 
 
+def check_gateway_certificate(
+    config: Config, ca_directory: Path, certificate_directory: Path, host_directory: Path
+) -> None:
+    """Refuse a supplied certificate that no volunteer would accept from that gateway host.
+
+    `config` is the operator's, with the host's cell selected.
+    """
+    host, configs = host_directory.name, [config]
+    if has_entry(host_directory / CONFIG_FILE_NAME):
+        configs.append(load_config(host_directory))
+    if any(each.gateway.certificate_file for each in configs):
+        return
+    names = set(_list_public_hosts(config, [Role.GATEWAY]))
+    missing_names = []
+    for name in sorted(names):
+        try:
+            check_certificate(ca_directory, *_get_supplied_files(certificate_directory, host), name)
+        except ConfigError:
+            missing_names.append(name)
+    message = f"the certificate of gateway {host!r} is not valid for {', '.join(missing_names)}"
+    if len(missing_names) == len(names):
+        raise ConfigError(f"{message}, under which volunteers reach the gateways of its cell")
+    if missing_names and host not in names:
+        _logger.warning("%s, so no such name may lead to that host", message)
+
+
 def install_certificate(
     config: Config,
     host_directory: Path,
@@ -433,11 +470,9 @@ def _change_cell(
     load_config(config_path, values)
     for host in roles_by_host:
         _choose_host_cell(config_path, config, host, cell_index)
-    if certificate_directory is not None:
-        ca_directory = config.credentials_directory
-        check_supplied_certificates(ca_directory, certificate_directory, roles_by_host)
-
     overrides = values | {"cell_index": cell_index}
+    for host, roles in roles_by_host.items():
+        _check_supplied_files(config_path, overrides, host, roles, certificate_directory)
     for host, roles in roles_by_host.items():
         _write_host(config_path, host, roles, certificate_directory, overrides)
     for directory in list_host_directories(config_path):
@@ -473,6 +508,24 @@ def _choose_host_cell(config_path: Path, config: Config, host: str, cell_index: 
     return indexes[0]
 
 
+def _check_supplied_files(
+    config_path: Path,
+    overrides: Mapping[str, Any],
+    host: str,
+    new_roles: Collection[Role],
+    certificate_directory: Path | None,
+) -> None:
+    if certificate_directory is not None:
+        config, directory = (
+            load_config(config_path, overrides),
+            get_host_directory(config_path, host),
+        )
+        ca_directory = config.credentials_directory
+        check_supplied_certificates(ca_directory, certificate_directory, [host])
+        if Role.GATEWAY in find_host_roles(config, directory, new_roles):
+            check_gateway_certificate(config, ca_directory, certificate_directory, directory)
+
+
 def _write_host(
     config_path: Path,
     host: str,
@@ -484,8 +537,6 @@ def _write_host(
 ) -> Path:
     config = load_config(config_path, overrides)
     host_directory = get_host_directory(config_path, host)
-    if certificate_directory is not None:
-        check_supplied_certificates(config.credentials_directory, certificate_directory, [host])
     previous_config = load_config(config_path)
     added_roles = set(roles).difference(find_host_roles(previous_config, host_directory))
     is_named_verifier = Role.VERIFIER in roles
@@ -574,9 +625,8 @@ def _create_operator_directory(
         config = create_config_file(path, values)
         generate_keys(credentials_directory)
         if certificate_directory is not None:
-            authority = read_credential(certificate_directory, Credential.CA_CERTIFICATE)
             delete_file(key_path)
-            write_credential(credentials_directory, Credential.CA_CERTIFICATE, authority)
+            write_authorities(credentials_directory, certificate_directory)
         elif not (has_entry(key_path) and has_entry(certificate_path)):
             delete_file(certificate_path)
             generate_authority(credentials_directory)

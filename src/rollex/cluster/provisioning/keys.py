@@ -22,6 +22,7 @@ from rollex.cluster.config.credentials import (
     write_secrets,
 )
 from rollex.cluster.files import delete_file, has_entry
+from rollex.cluster.provisioning.certificates import write_authorities
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from rollex.protocol.signing import (
@@ -36,7 +37,11 @@ from rollex.transport.security import MAX_SECRET_COUNT
 
 PREPARED_DIRECTORY_NAME = "prepared-root"
 ACTIVATED_DIRECTORY_NAME = "activated-root"
-_COMMON_CREDENTIALS = (Credential.CLUSTER_ID, Credential.ADMIN_TOKEN, Credential.CA_CERTIFICATE)
+FINISH_ADVICE = (
+    "copy the current credentials to every host. Only once all have them, run `rollex credentials "
+    "retire`, which locks out any host that does not"
+)
+_COMMON_CREDENTIALS = (Credential.CLUSTER_ID, Credential.ADMIN_TOKEN)
 _LEDGER_CREDENTIALS = (Credential.CLUSTER_SECRET, Credential.MANIFEST_KEY)
 
 
@@ -70,6 +75,7 @@ def write_host_keys(directory: Path, output_directory: Path, roles: Collection[R
         is_prepared = credential is Credential.MANIFEST_KEY and has_prepared_root(directory)
         source = directory / PREPARED_DIRECTORY_NAME if is_prepared else directory
         write_credential(output_directory, credential, read_credential(source, credential))
+    write_authorities(output_directory, directory)
     cluster_secrets = read_secrets(directory, Credential.CLUSTER_SECRET)
     for role in ROLE_SECRETS.keys() & roles:
         role_secrets = derive_role_secrets(cluster_secrets, role, output_directory.parent.name)
@@ -86,9 +92,7 @@ def add_cluster_secret(directory: Path) -> None:
         # It prevents a retirement. Hosts must have it by now, and so have the newer secrets too.
         current = current[: MAX_SECRET_COUNT - 1]
     if len(current) >= MAX_SECRET_COUNT:
-        raise ConfigError(
-            f"{len(current)} secrets are in use; run `rollex credentials retire` first"
-        )
+        raise ConfigError(f"{len(current)} secrets are in use, so {FINISH_ADVICE}")
     write_secrets(directory, Credential.CLUSTER_SECRET, [secrets.token_bytes(KEY_BYTES), *current])
 
 

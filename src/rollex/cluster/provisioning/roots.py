@@ -19,9 +19,10 @@ from rollex.cluster.config.credentials import (
 )
 from rollex.cluster.config.schema import Config
 from rollex.cluster.files import delete_file, delete_tree, has_entry, rename_entry
-from rollex.cluster.provisioning.certificates import generate_authority
+from rollex.cluster.provisioning.certificates import generate_authority, write_authorities
 from rollex.cluster.provisioning.keys import (
     ACTIVATED_DIRECTORY_NAME,
+    FINISH_ADVICE,
     PREPARED_DIRECTORY_NAME,
     has_prepared_root,
     read_operator_key,
@@ -62,7 +63,7 @@ def prepare_root(config: Config, certificate_directory: Path | None) -> None:
     # Only the operator's directory has this key.
     read_operator_key(directory)
     if has_entry(directory / ACTIVATED_DIRECTORY_NAME):
-        raise ConfigError("two trust roots are in use; run `rollex credentials retire` first")
+        raise ConfigError(f"two trust roots are in use, so {FINISH_ADVICE}")
     finish_preparation(directory)
     prepared_directory = directory / PREPARED_DIRECTORY_NAME
     output_directory = directory / _PARTIAL_DIRECTORY_NAME
@@ -71,8 +72,8 @@ def prepare_root(config: Config, certificate_directory: Path | None) -> None:
     if certificate_directory is None and any(map(has_entry, key_paths)):
         generate_authority(output_directory)
     else:
-        _write_authorities(output_directory, certificate_directory or directory)
-    _write_authorities(directory, directory, output_directory)
+        write_authorities(output_directory, certificate_directory or find_newest_root(directory))
+    write_authorities(directory, directory, output_directory)
     # Workers may have followed a root that is already prepared, and accept one successor of a key.
     predecessor = prepared_directory if has_prepared_root(directory) else directory
     sign_succession(predecessor, output_directory, read_trust_root(config, output_directory))
@@ -103,13 +104,13 @@ def activate_root(directory: Path) -> None:
         else:
             # The new CA is a supplied one.
             delete_file(directory / credential)
-    _write_authorities(directory, source_directory, directory)
+    write_authorities(directory, source_directory, directory)
     rename_entry(source_directory, directory / ACTIVATED_DIRECTORY_NAME)
 
 
 def retire_earlier_authorities(directory: Path) -> None:
     if has_entry(source_directory := directory / ACTIVATED_DIRECTORY_NAME):
-        _write_authorities(directory, source_directory)
+        write_authorities(directory, source_directory)
     _delete_root(source_directory)
 
 
@@ -120,14 +121,3 @@ def _delete_root(root_directory: Path) -> None:
     if has_entry(root_directory):
         rename_entry(root_directory, discarded_directory)
         delete_tree(discarded_directory)
-
-
-def _write_authorities(output_directory: Path, *source_directories: Path) -> None:
-    blocks = dict.fromkeys(
-        certificate.public_bytes(Encoding.PEM)
-        for source in source_directories
-        for certificate in x509.load_pem_x509_certificates(
-            read_credential(source, Credential.CA_CERTIFICATE)
-        )
-    )
-    write_credential(output_directory, Credential.CA_CERTIFICATE, b"".join(blocks))

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from rollex.cluster.config.credentials import (
     Credential,
+    read_credential,
     read_secrets,
     write_secrets,
 )
@@ -18,6 +19,7 @@ from rollex.cluster.provisioning import roots
 from rollex.cluster.provisioning.certificates import check_certificate, issue_certificate
 from rollex.cluster.provisioning.changes import FleetChange
 from rollex.cluster.provisioning.directories import (
+    check_gateway_certificate,
     check_host_roles,
     check_supplied_certificates,
     find_host_roles,
@@ -43,16 +45,22 @@ def prepare_root(
     """Create the trust root of the next rotation. Return the roles by credentials directory."""
     check_host_roles(config_path)
     if certificate_directory is not None:
-        hosts = [path.name for path in list_host_directories(config_path)]
-        if not hosts:
+        if not list_host_directories(config_path):
             raise ConfigError(f"--certificates needs named hosts, and {config_path} has none")
-        check_supplied_certificates(certificate_directory, certificate_directory, hosts)
+        _check_new_certificates(config_path, certificate_directory, certificate_directory)
     config, name = load_config(config_path), f"{PREPARED_DIRECTORY_NAME}/{Credential.SIGNING_KEY}"
     if change and change.is_resumed:
         roots.finish_preparation(config.credentials_directory)
     if not (change and change.has_replaced_credential(name)):
         roots.prepare_root(config, certificate_directory)
     return _update_hosts(config_path)
+
+
+def has_new_authority(config_path: Path) -> bool:
+    """Return whether the next retirement removes a CA."""
+    directory = load_config(config_path).credentials_directory
+    newest = read_credential(roots.find_newest_root(directory), Credential.CA_CERTIFICATE)
+    return newest != read_credential(directory, Credential.CA_CERTIFICATE)
 
 
 def rotate_credentials(
@@ -66,8 +74,7 @@ def rotate_credentials(
     ca_directory = roots.find_newest_root(directory)
     has_authority = has_entry(ca_directory / Credential.CA_KEY)
     if certificate_directory is not None:
-        hosts = [path.name for path in host_directories]
-        check_supplied_certificates(ca_directory, certificate_directory, hosts)
+        _check_new_certificates(config_path, ca_directory, certificate_directory)
     elif not has_authority:
         _check_installed_certificates(config_path)
     if not (change and change.has_replaced_credential(Credential.CLUSTER_SECRET)):
@@ -96,6 +103,17 @@ def retire_credentials(config_path: Path) -> dict[Path, list[Role]]:
     newest_secret = read_secrets(directory, Credential.CLUSTER_SECRET)[0]
     write_secrets(directory, Credential.CLUSTER_SECRET, [newest_secret])
     return _update_hosts(config_path)
+
+
+def _check_new_certificates(
+    config_path: Path, ca_directory: Path, certificate_directory: Path
+) -> None:
+    config = load_config(config_path)
+    for path in list_host_directories(config_path):
+        check_supplied_certificates(ca_directory, certificate_directory, [path.name])
+        if Role.GATEWAY in find_host_roles(config, path):
+            cell_config = config.select_cell(load_config(path).cell_index)
+            check_gateway_certificate(cell_config, ca_directory, certificate_directory, path)
 
 
 def _check_installed_certificates(config_path: Path) -> None:

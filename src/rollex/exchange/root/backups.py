@@ -7,7 +7,7 @@ from rollex.exchange.root.state import KeptCheckpoint, PinnedArtifact, RootState
 from rollex.exchange.uploads import Staging, StoreState, end_staging, pin_blobs
 from rollex.protocol.commands import EndStaging, RecordBackup, ReleaseCheckpoint
 from rollex.protocol.queries import ListNeededCheckpoints
-from rollex.protocol.records import Checkpoint
+from rollex.protocol.records import UNKNOWN_CHECKPOINTS, Checkpoint
 
 # A backup that failed is never reported as complete. One that is running outlasts this limit.
 _MAX_STARTED_BACKUP_COUNT = 8
@@ -71,7 +71,8 @@ def list_needed_checkpoints(state: RootState, _query: ListNeededCheckpoints) -> 
 
 def record_checkpoint_uris(state: RootState) -> None:
     """Call before the checkpoint is replaced. Only a recorded URI is ever listed as released."""
-    checkpoints = list_needed_checkpoints(state, ListNeededCheckpoints())
+    listed = list_needed_checkpoints(state, ListNeededCheckpoints())
+    checkpoints = (each for each in listed if each != UNKNOWN_CHECKPOINTS)
     needed = dict.fromkeys(c.location for c in checkpoints if isinstance(c.location, str))
     released = [uri for uri in state.known_checkpoint_uris if uri not in needed]
     state.known_checkpoint_uris = [*released[-_MAX_RELEASED_CHECKPOINT_COUNT:], *needed]
