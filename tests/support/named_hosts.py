@@ -25,7 +25,7 @@ class Fleet:
         flags = [
             f"--config={self.directory / 'hosts' / host}",
             f"--set=listen_host={host}",
-            f"--set=data_directory={machine}",
+            f"--set=data_directory={machine / 'data'}",
             f"--set=ledger.marker_directory={machine / 'memory'}",
         ]
         self.start_command(f"{host}-{role}", role, *flags, *arguments)

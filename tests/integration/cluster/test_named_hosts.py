@@ -37,7 +37,7 @@ async def replace_last_host(fleet, hosts, new_host, *flags):
 async def restart_without_markers(fleet, hosts, first_node_index):
     """Start two stopped nodes as after a reboot, and wait until they ask for `--trust-disk`."""
     for host in hosts:
-        for marker in fleet.directory.parent.glob(f"{host}/memory/*"):
+        for marker in fleet.directory.parent.glob(f"{host}/memory/**/*marker"):
             marker.unlink()
         fleet.start_role(host, "ledger")
 
