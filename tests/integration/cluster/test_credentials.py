@@ -81,7 +81,10 @@ async def test_a_role_secret_allows_only_the_calls_of_its_role(tmp_path):
                     role in (Role.GATEWAY, Role.DASHBOARD)
                 )
             security = load_security(config, role)
-            for method in {*Method} - {Method.SUBMIT, Method.QUERY, Method.GET_NODE_STATUS}:
+            allowed_methods = {Method.SUBMIT, Method.QUERY, Method.GET_NODE_STATUS}
+            if role in (Role.GATEWAY, Role.VERIFIER):
+                allowed_methods.add(Method.REPORT_COMMIT_POINTS)
+            for method in {*Method} - allowed_methods:
                 assert await call_server(replica, security, method) is Reason.FORBIDDEN
             [secret] = security.list_secrets(role)
             renamed = dataclasses.replace(security, secret=secret, role=Role.OPERATOR)
