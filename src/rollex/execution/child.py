@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 from weakref import WeakValueDictionary
@@ -12,6 +13,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from rollex.environments import load_environment
+from rollex.environments.progress import add_progress_listener
 from rollex.execution import calls
 from rollex.execution.engine import Engine, load_job_environment
 from rollex.execution.episodes import check_tools
@@ -21,7 +23,7 @@ from rollex.policies.interface import StepwisePolicy, ThreadedPolicy, can_switch
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.manifests import AppliedDelta, Weights
 from rollex.protocol.payloads import decode_payload
-from rollex.subprocesses import encode_frame, exit_with_parent, read_frames
+from rollex.subprocesses import FRAME_HEADER, encode_frame, exit_with_parent, read_frames
 from rollex.weights.cache.memory import BufferHandle, open_shared_buffer
 
 
@@ -120,6 +122,11 @@ def _write_replies(replies: BinaryIO, results: Iterable[object]) -> None:
         replies.flush()
 
 
+def _write_empty_frame(replies: BinaryIO) -> None:
+    replies.write(FRAME_HEADER.pack(0))
+    replies.flush()
+
+
 def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
     setup = msgspec.msgpack.decode(next(frames), type=calls.Setup)
     try:
@@ -170,6 +177,7 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
     # The parent compares them too, but not after a start that was cancelled.
     if setup.fingerprint not in (None, fingerprint):
         return
+    add_progress_listener(partial(_write_empty_frame, replies))
     server = _Server(Engine(policy, environment, setup.sampling))
     decoder = msgspec.msgpack.Decoder(calls.AnyRequest)
     for frame in frames:

@@ -23,6 +23,7 @@ T = TypeVar("T")
 
 # Covers importing a large framework and loading a model from a slow disk.
 STARTUP_TIMEOUT_S = 300.0
+_MAX_CALL_WITH_PROGRESS_S = 360.0
 _MAX_READ_BYTES = 2**20
 
 # A few architectures of `transformers` would download and run compiled kernels.
@@ -157,9 +158,7 @@ class ChildProcess:
     ) -> T | Failure:
         try:
             # Most replies arrive with an earlier one, and a timer costs more than a reply.
-            if (frame := self._take_frame()) is None:
-                async with asyncio.timeout(timeout_s):
-                    frame = await self._read_frame()
+            frame = self._take_frame() or await self._wait_for_reply(timeout_s)
             reply = decoder.decode(frame)
         except TimeoutError:
             await self.kill()
@@ -186,6 +185,15 @@ class ChildProcess:
             process.stdin.close()
         return await process.wait()
 
+    async def _wait_for_reply(self, timeout_s: float) -> bytearray:
+        """An empty frame reports progress, and starts the timeout again."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + max(timeout_s, _MAX_CALL_WITH_PROGRESS_S)
+        while True:
+            async with asyncio.timeout_at(min(loop.time() + timeout_s, deadline)):
+                if frame := await self._read_frame():
+                    return frame
+
     async def _read_frame(self) -> bytearray:
         """Safe to cancel: the next call continues the same frame."""
         assert self._process is not None and self._process.stdout is not None
@@ -205,7 +213,7 @@ class ChildProcess:
             return None
         body = self._received[FRAME_HEADER.size : end]
         del self._received[:end]
-        self._unread_reply_count -= 1
+        self._unread_reply_count -= bool(body)
         return body
 
 

@@ -2,6 +2,7 @@ import asyncio
 import errno
 import os
 import shutil
+import sys
 import threading
 from collections import Counter
 from collections.abc import Sequence
@@ -139,7 +140,7 @@ async def test_version_has_the_last_deltas_unless_one_is_large(tmp_path: Path) -
     assert store.get_newest(12).deltas == ()
 
 
-@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="only Linux reuses a buffer's path")
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux reuses a buffer's path")
 def test_handle_of_a_freed_buffer_does_not_open_its_successor() -> None:
     handle = copy_to_shared_buffer(b"first").handle
     successor = copy_to_shared_buffer(b"other")
@@ -197,10 +198,13 @@ async def test_directory_that_is_deleted_during_a_download_is_rebuilt(
 def test_shared_buffer_is_visible_through_its_handle_until_it_is_dropped(
     has_memfd: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    if not has_memfd:
-        monkeypatch.delattr(os, "memfd_create")
-    buffer = copy_to_shared_buffer(b"old")
+    # Some builds of Python for Linux lack this function.
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    with monkeypatch.context() as patches:
+        patches.setattr(sys, "platform", "linux" if has_memfd else "darwin")
+        buffer = copy_to_shared_buffer(b"old")
     handle = buffer.handle
+    assert (handle.path is not None) == has_memfd
     with open_shared_buffer(handle) as mapping:
         buffer[:] = b"new"
         assert mapping[:] == b"new"

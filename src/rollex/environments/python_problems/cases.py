@@ -18,14 +18,20 @@ _JSON_TOKEN = re.compile(r'"[^"]*"|[-+.\w]+|[^\s,:]')
 _TOKEN_BLOCK = re.compile(r"(?:\S+(?:\s+|\Z)){1,65536}")
 
 
-def score_cases(sandbox: Sandbox, reference: CaseReference, code: str, tolerance: float) -> Score:
+def score_cases(
+    sandbox: Sandbox,
+    reference: CaseReference,
+    code: str,
+    tolerance: float,
+    max_total_s: float | None = None,
+) -> Score:
     """Score 1 if `code` gives every expected output. The first failure ends the run."""
     source = build_module(code, has_prelude=True) if reference.function_name else code
     step_count = 2 * max(map(len, reference.outputs)) // _OUTPUT_LIMIT_STEP_BYTES + 1
     is_expected = _Comparer(reference, tolerance).is_expected
     # In UTF-8, one stray character would make the whole output take four bytes for each.
     encoding = "latin-1" if all(map(str.isascii, reference.outputs)) else "utf-8"
-    with sandbox.load_program(source, reference.function_name) as program:
+    with sandbox.load_program(source, reference.function_name, max_total_s) as program:
         for stdin, expected in zip(reference.inputs, reference.outputs, strict=True):
             result = program.run_input(stdin, step_count * _OUTPUT_LIMIT_STEP_BYTES, encoding)
             if result.status is ProgramStatus.TIMEOUT:

@@ -24,7 +24,8 @@ from rollex.environments.python_problems.statements import find_checker_phrase
 from rollex.environments.python_problems.syntax import parse_module
 from rollex.environments.row_files import iterate_rows
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
-from rollex.environments.sandbox.runner import MAX_ROUND_TRIP_COUNT, RoundTripLimitError
+from rollex.environments.sandbox.bubblewrap import TotalTimeLimitError
+from rollex.environments.sandbox.runner import MAX_ROUND_TRIP_COUNT
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem
 
@@ -46,6 +47,8 @@ def _create_stubs(names):
     return {{name: Stub() for name in names}}
 globals().update(_create_stubs({names!r}))
 """
+# For all cases. Each sample of a slower row would occupy a verifier for that long.
+_MAX_SOLUTION_TIME_S = 50.0
 _CHECKER_FIELDS = ("checker", "generated_checker", "special_judge", "interactor")
 
 
@@ -196,14 +199,12 @@ class PythonEnvironment:
     def _run_solution(self, reference: Reference | CaseReference, solution: str) -> str | None:
         try:
             if isinstance(reference, CaseReference):
-                score, count = (
-                    score_cases(self._sandbox, reference, solution, self._float_tolerance),
-                    0,
-                )
+                limits = self._float_tolerance, _MAX_SOLUTION_TIME_S
+                score, count = score_cases(self._sandbox, reference, solution, *limits), 0
             else:
                 sources = reference.build_program(solution), reference.build_tests()
                 score, count = self._sandbox.measure_tests(*sources, reference.names)
-        except RoundTripLimitError as error:
+        except TotalTimeLimitError as error:
             return f"with the row's own solution, {error}"
         if score.status is ScoreStatus.TIMEOUT:
             return "the row's own solution exceeds timeout_s in the sandbox"

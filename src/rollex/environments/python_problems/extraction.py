@@ -36,8 +36,10 @@ _TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
 _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
 # Bounds the time for a completion that repeats itself.
 _MAX_SCRIPT_COUNT = 50
-_INPUT_USE = re.compile(r"\binput\b|stdin|fileinput|(?:open|read)\(0")
-_OUTPUT_USE = re.compile(r"\bprint\b|stdout|write\(")
+_INPUT_NAMES = frozenset({"input", "stdin", "__stdin__", "fileinput"})
+_OUTPUT_NAMES = frozenset({"print", "stdout", "__stdout__", "write", "writelines", "pprint"})
+_FILE_FUNCTIONS = ("open", "fdopen", "read", "FileIO", "mmap")
+_INPUT_PATH = re.compile(r"/dev/stdin|/(?:dev|proc/self)/fd/0")
 # A completion keeps the stop string that ended it.
 _STOP_KEYWORD = re.compile(
     rf"(?<=\n)(?:{'|'.join(keyword.kwlist)}|async def|if __name__|@|print\() *\Z"
@@ -99,7 +101,7 @@ def extract_script(completion: str) -> str:
     # The first fence may close a block that the prompt was taken to have opened.
     blocks = [text.partition("\n```")[0], *_list_blocks(text)]
     scripts = [block for block in map(textwrap.dedent, blocks) if list_statements(block)]
-    ranks = [bool(_INPUT_USE.search(each)) + bool(_OUTPUT_USE.search(each)) for each in scripts]
+    ranks = [_count_used_streams(parse_module(each)) for each in scripts]
     if not (best_rank := max(ranks, default=0)):
         return extract_code(completion, [])
     best = [script for script, rank in zip(scripts, ranks, strict=True) if rank == best_rank]
@@ -109,6 +111,33 @@ def extract_script(completion: str) -> str:
     return best[-1]
 
 
+def _count_used_streams(module: ast.Module) -> int:
+    """Count standard input and output. A comment, a string or a variable's name uses neither."""
+    names: set[str] = set()
+    variables, mentions = set[str](), set[ast.AST]()
+    for node in ast.walk(module):
+        match node:
+            case ast.Expr(value) | ast.AnnAssign(annotation=value):
+                mentions.add(value)
+            case ast.Call(ast.Name(name) | ast.Attribute(attr=name), arguments):
+                is_input = name in _FILE_FUNCTIONS and arguments and _is_zero(arguments[0])
+                names.add("stdin" if is_input else f"{name}()")
+            case ast.Name(name, ast.Store()) | ast.arg(name):
+                variables.add(name)
+            case ast.Name(name, ast.Load()) | ast.Attribute(_, name, ast.Load()):
+                names.update([name] if node not in mentions else [])
+            case ast.alias(name):
+                names.add(name)
+            case ast.Constant(str(text)) if _INPUT_PATH.fullmatch(text):
+                names.add("stdin")
+    used = {name.removesuffix("()") for name in names - (variables & {"input", "print", "write"})}
+    return bool(used & _INPUT_NAMES) + bool(used & _OUTPUT_NAMES)
+
+
+def _is_zero(node: ast.expr) -> bool:
+    return isinstance(node, ast.Constant) and node.value == 0
+
+
 def _is_quotation(block: str, earlier_blocks: Sequence[str]) -> bool:
     """A part of an earlier block that runs by itself is a correction, and no quotation."""
     text, *earlier_texts = (" ".join(each.split()) for each in (block, *earlier_blocks))
@@ -116,7 +145,7 @@ def _is_quotation(block: str, earlier_blocks: Sequence[str]) -> bool:
         return False
     module = parse_module(block)
     is_complete = list_free_names(module) <= vars(builtins).keys()
-    is_complete &= bool(_INPUT_USE.search(block) and _OUTPUT_USE.search(block))
+    is_complete &= _count_used_streams(module) == 2
     return not is_complete or isinstance(module.body[-1], Definition)
 
 

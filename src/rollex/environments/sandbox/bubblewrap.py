@@ -16,12 +16,15 @@ import numpy
 import psutil
 import sortedcontainers
 
+from rollex import memory_files
+from rollex.environments.progress import report_progress
 from rollex.environments.sandbox.restrictions import MAX_THREAD_COUNT
 from rollex.protocol.errors import RollexError
 
 # A longer interval between two polls includes a pause.
 _MAX_POLL_INTERVAL_S = 2.0
 POLL_INTERVAL_S = 0.1
+_PROGRESS_INTERVAL_S = 15.0
 _EXIT_TIMEOUT_S = 1.0
 # BLAS would start a thread for each core, and malloc reserve 64 MB for each thread.
 _VARIABLES = {
@@ -36,6 +39,7 @@ _HARNESS_MODULE_NAMES = (
     "arrays",
     "channel",
     "event_loop",
+    "interpreter",
     "proxies",
     "restrictions",
     "sets",
@@ -62,6 +66,10 @@ class ProgramKilledError(SandboxError):
         super().__init__("another process killed the program; is this machine out of memory?")
 
 
+class TotalTimeLimitError(SandboxError):
+    """The sandbox's time ended before the program's did, so the program may be correct."""
+
+
 class Stopwatch:
     """Measures elapsed time without pauses. Poll it every `POLL_INTERVAL_S`."""
 
@@ -71,7 +79,10 @@ class Stopwatch:
     def poll_clock(self) -> None:
         previous_poll_at, self._polled_at = self._polled_at, time.monotonic()
         interval_s = self._polled_at - previous_poll_at
+        report_count = self.elapsed_s // _PROGRESS_INTERVAL_S
         self.elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else POLL_INTERVAL_S
+        if self.elapsed_s // _PROGRESS_INTERVAL_S > report_count:
+            report_progress()
 
 
 def kill_descendants(process: subprocess.Popen[bytes]) -> None:
@@ -114,13 +125,16 @@ def build_command(bubblewrap: str, script_name: str, memory_mb: int) -> list[str
     for name in _HARNESS_MODULE_NAMES:
         source = Path(__file__).with_name(f"{name}.py")
         mounts += ["--ro-bind", str(source), f"/harness/rollex/environments/sandbox/{source.name}"]
+    mounts += ["--ro-bind", memory_files.__file__, "/harness/rollex/memory_files.py"]
     for directory in _PACKAGE_DIRECTORIES:
         mounts += ["--ro-bind-try", str(directory), f"/harness/{directory.name}"]
     return [
         *(bubblewrap, *_ISOLATION_FLAGS, *mounts),
         *("--ro-bind", str(Path(__file__).with_name("pytest_subset.py")), "/harness/pytest.py"),
         *("--ro-bind", str(Path(__file__).with_name(script_name)), "/harness.py"),
-        *("--dev-bind", "/dev/null", "/dev/null", "--remount-ro", "/", "--chdir", "/"),
+        *("--dev-bind", "/dev/null", "/dev/null"),
+        # Only so that the path exists. `interpreter` opens the real input for it.
+        *("--symlink", "null", "/dev/stdin", "--remount-ro", "/", "--chdir", "/"),
         *("--setenv", "LD_LIBRARY_PATH", library_directory),
         *(part for name, value in _VARIABLES.items() for part in ("--setenv", name, str(value))),
         *("--setenv", "PYTHONPATH", "/harness", "--setenv", "PYTHONTZPATH", _TIME_ZONE_DIRECTORY),

@@ -9,8 +9,6 @@ Each message is a line of integers and then the data whose sizes they give:
   reply           the child's exit code or negated signal, output size, error size
 """
 
-import _sitebuiltins
-import _thread
 import atexit
 import builtins
 import contextlib
@@ -25,56 +23,23 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any, NoReturn
 
-from rollex.environments.sandbox.event_loop import EventLoopFinder
-from rollex.environments.sandbox.restrictions import (
-    THREAD_STACK_BYTES,
-    prepare_restrictions,
-    wait_for_program,
-)
+from rollex.environments.sandbox.interpreter import prepare_interpreter, run_on_program_stack
+from rollex.environments.sandbox.restrictions import prepare_restrictions, wait_for_program
+from rollex.memory_files import create_memory_file
 
 _CHUNK_BYTES = 2**20
 _MAX_ERROR_BYTES = 4096
-# The kernel leaves at least this much room below the stack.
-_MAIN_STACK_BYTES = 2**27
-_INPUT_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK
+# `F_ADD_SEALS`, and the seals against shrinking, growing and writing. `fcntl` may lack the names.
+_ADD_SEALS, _INPUT_SEALS = 1033, 2 | 4 | 8
 _FILE_NAME = "solution.py"
-_STANDARD_DESCRIPTORS = {"/dev/stdin": 0, "/dev/stdout": 1, "/dev/stderr": 2}
-
-
-def prepare_interpreter(memory_bytes: int) -> None:
-    """Provide what programs expect of `python solution.py` on a contest's judge."""
-    set_stack_size, open_file = _thread.stack_size, open
-
-    def limit_stack_size(size: int = 0) -> int:
-        # Programs ask for up to 1 GB and use little of it, but all of it is address space.
-        return set_stack_size(min(size, memory_bytes // 4))
-
-    def open_path(file: Any, *arguments: Any, **keywords: Any) -> object:
-        # The sandbox has no /proc, to which these paths are links.
-        if isinstance(file, str) and file in _STANDARD_DESCRIPTORS:
-            file, keywords["closefd"] = _STANDARD_DESCRIPTORS[file], False
-        return open_file(file, *arguments, **keywords)
-
-    set_stack_size(THREAD_STACK_BYTES)
-    vars(_thread)["stack_size"] = limit_stack_size
-    exit_function = _sitebuiltins.Quitter("exit", "EOF")
-    vars(builtins).update(exit=exit_function, quit=exit_function, open=open_path)
-    with contextlib.suppress(ValueError):
-        _, hard_limit = resource.getrlimit(resource.RLIMIT_STACK)
-        resource.setrlimit(resource.RLIMIT_STACK, (_MAIN_STACK_BYTES, hard_limit))
-    sys.set_int_max_str_digits(0)
-    sys.meta_path.insert(0, EventLoopFinder())
-    sys.argv = [_FILE_NAME]
-    # Output past the limit ends a child. Python would ignore the signal.
-    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
 
 
 def receive_input(requests: io.BufferedReader, size: int) -> int:
     """Return a regular file, since programs read `os.fstat(0).st_size` bytes."""
-    descriptor = os.memfd_create("input", os.MFD_ALLOW_SEALING)
+    descriptor = create_memory_file("input", allows_sealing=True)
     for offset in range(0, size, _CHUNK_BYTES):
         os.pwrite(descriptor, requests.read(min(_CHUNK_BYTES, size - offset)), offset)
-    fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, _INPUT_SEALS)
+    fcntl.fcntl(descriptor, _ADD_SEALS, _INPUT_SEALS)
     return descriptor
 
 
@@ -98,13 +63,14 @@ def serve_inputs(
     while header := requests.readline():
         input_size, max_output_bytes = map(int, header.split())
         input_descriptor = receive_input(requests, input_size)
-        output_descriptor, error_descriptor = os.memfd_create("output"), os.memfd_create("error")
+        output_descriptor, error_descriptor = map(create_memory_file, ("output", "error"))
         if (pid := os.fork()) == 0:
             os.dup2(input_descriptor, 0)
             os.dup2(null_descriptor if is_call else output_descriptor, 1)
             os.dup2(null_descriptor, 2)
             file_bytes = max(max_output_bytes + 1, _MAX_ERROR_BYTES)
             resource.setrlimit(resource.RLIMIT_FSIZE, (file_bytes, file_bytes))
+            reopen_standard_input()
             restrict_process()
             return output_descriptor, error_descriptor
         exit_code = wait_for_program(pid)
@@ -112,6 +78,15 @@ def serve_inputs(
         for descriptor in (input_descriptor, output_descriptor, error_descriptor):
             os.close(descriptor)
     os._exit(0)
+
+
+def reopen_standard_input() -> None:
+    """The server's `sys.stdin` remembers that it is a pipe, in which NumPy cannot seek."""
+    file = io.FileIO(0, closefd=False)
+    file.name = "<stdin>"
+    stdin = io.TextIOWrapper(io.BufferedReader(file), "utf-8", sys.stdin.errors, newline="\n")
+    vars(stdin)["mode"] = "r"
+    vars(sys).update(stdin=stdin, __stdin__=stdin)
 
 
 def call_function(variables: dict[str, Any], function_name: str, output_descriptor: int) -> None:
@@ -178,6 +153,7 @@ def main() -> None:
     memory_bytes = int(sys.argv[1]) * 10**6
     restrict_process = prepare_restrictions(memory_bytes, is_program=True)
     prepare_interpreter(memory_bytes)
+    sys.argv = [_FILE_NAME]
     # Not `sys.stdin`, whose buffer a child must find empty.
     requests = os.fdopen(0, "rb", closefd=False)
     sizes = map(int, requests.readline().split())
@@ -191,4 +167,6 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    # Output past the limit ends a child. Python would ignore the signal.
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    run_on_program_stack(main)

@@ -12,15 +12,13 @@ import json
 import os
 import signal
 import sys
-from _thread import stack_size
 from os import getpid, kill  # The tests may patch `os`.
 from typing import NoReturn
 
 from rollex.environments.sandbox.channel import TEST_MODULE_NAME, Channel
-from rollex.environments.sandbox.event_loop import EventLoopFinder
+from rollex.environments.sandbox.interpreter import prepare_interpreter, run_on_program_stack
 from rollex.environments.sandbox.restrictions import (
     PROGRAM_PID,
-    THREAD_STACK_BYTES,
     prepare_restrictions,
     wait_for_program,
 )
@@ -38,8 +36,6 @@ def serve_program(channel: Channel) -> None:
     channel.allow_dormant_containers(allows_dormancy)
     module = sys.modules["solution"] = type(sys)("solution")
     channel.variables = vars(module)
-    sys.meta_path.insert(0, EventLoopFinder())
-    stack_size(THREAD_STACK_BYTES)
     exec(program, vars(module))
     # This message carries the values of `shared_names`.
     channel.send_message()
@@ -78,16 +74,24 @@ def exit_process(channel: Channel, exit_code: int) -> NoReturn:
 def main() -> NoReturn:
     sys.set_int_max_str_digits(0)
     requests, replies = os.pipe(), os.pipe()
-    is_program = os.fork() == 0
+    run_on_program_stack(lambda: os.fork() or run_process(requests, replies, is_program=True))
+    run_process(requests, replies, is_program=False)
+
+
+def run_process(
+    requests: tuple[int, int], replies: tuple[int, int], *, is_program: bool
+) -> NoReturn:
+    memory_bytes = int(sys.argv[1]) * 10**6
     incoming, outgoing = (requests, replies) if is_program else (replies, requests)
     os.close(incoming[1])
     os.close(outgoing[0])
     if is_program:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        prepare_interpreter(memory_bytes)
     channel = Channel((incoming[0], outgoing[1]), exit_with_failure, is_program=is_program)
     if not is_program:
         channel.progress_descriptor = os.dup(1)
-    restrict_process = prepare_restrictions(int(sys.argv[1]) * 10**6, is_program=is_program)
+    restrict_process = prepare_restrictions(memory_bytes, is_program=is_program)
     null_descriptor = os.open(os.devnull, os.O_WRONLY)
     os.dup2(null_descriptor, 1)
     os.dup2(null_descriptor, 2)

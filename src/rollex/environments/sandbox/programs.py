@@ -16,6 +16,7 @@ from rollex.environments.sandbox.bubblewrap import (
     ProgramKilledError,
     SandboxError,
     Stopwatch,
+    TotalTimeLimitError,
     has_too_many_threads,
     kill_descendants,
     measure_cpu_wait,
@@ -59,7 +60,7 @@ class ProgramResult(Struct, frozen=True):
 
 
 class _LimitExceededError(Exception):
-    """Its argument is the `ProgramStatus`."""
+    """Its argument is the `ProgramStatus`. It has none if the time for all runs has ended."""
 
 
 class LoadedProgram:
@@ -68,8 +69,8 @@ class LoadedProgram:
     With a `function_name`, a run's input is a JSON array of arguments, and its `stdout` is the JSON
     result of that function, or of that method of the class `Solution`.
 
-    Each run gets `timeout_s` plus its waits for a processor, and all runs `max_total_s` with them.
-    A result without an exit code ends the sandbox.
+    Each run gets `timeout_s` plus its waits for a processor, and all runs `max_total_s` with them,
+    after which `TotalTimeLimitError` is raised. A result without an exit code ends the sandbox.
     """
 
     def __init__(
@@ -125,6 +126,11 @@ class LoadedProgram:
         except _LimitExceededError as limit:
             self._requests.close()
             kill_descendants(self._process)
+            if not limit.args:
+                raise TotalTimeLimitError(
+                    f"the runs took over {self._max_total_s:g} s in all, and none exceeded "
+                    "timeout_s, so the score is unknown; max_test_count sets fewer cases"
+                ) from None
             return ProgramResult(limit.args[0])
         # The program cannot send signals.
         if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP):
@@ -173,7 +179,7 @@ class LoadedProgram:
                 return
             excess_s = self._stopwatch.elapsed_s - self._run_started_s - self._timeout_s
             if excess_s > 0 and excess_s > measure_cpu_wait(self._process.pid):
-                break
+                raise _LimitExceededError(ProgramStatus.TIMEOUT)
             if has_too_many_threads(self._process.pid):
                 raise _LimitExceededError(ProgramStatus.THREAD_LIMIT)
-        raise _LimitExceededError(ProgramStatus.TIMEOUT)
+        raise _LimitExceededError

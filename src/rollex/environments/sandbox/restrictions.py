@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import resource
 import signal
@@ -10,11 +11,13 @@ from os import wait4, waitstatus_to_exitcode  # The tests may patch `os`.
 
 MAX_OPEN_FILES = 32
 # Of all processes together. The kernel exempts root, so the runner counts them too.
-MAX_THREAD_COUNT = 128
+MAX_THREAD_COUNT = 129
 # The caller enforces the timeout. This ends a loop whose caller has been stopped.
 MAX_CPU_S = 60
 # The default of 8 MB would let few threads fit in the address space limit.
 THREAD_STACK_BYTES = 2**21
+# Of a program's main thread. Every process has it reserved, so it is added to the memory limit.
+PROGRAM_STACK_BYTES = 2**28
 
 # No process, socket, signal or kernel object other than a thread can be created, so the address
 # space limit bounds all memory. The process limit of setrlimit would not do: it exempts root.
@@ -23,15 +26,19 @@ _ALLOWED_SYSTEM_CALLS = """
     pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
     rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
     stat lstat restart_syscall exit exit_group wait4
+    dup dup2 dup3 readv writev clock_getres getrusage select pselect6 poll ppoll
+    alarm setitimer getitimer sigaltstack
     set_robust_list rseq sched_yield sched_getaffinity
 """
 _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
 _SECCOMP_MASKED_EQUAL = 7
-_MMAP_FLAGS_INDEX = 3
+_MMAP_FLAGS_INDEX, _MMAP_DESCRIPTOR_INDEX = 3, 4
+_DUPLICATE_CLOSING_ON_EXEC = 1030
+_DESCRIPTOR_COMMANDS = (_DUPLICATE_CLOSING_ON_EXEC, fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL)
 # The flags with which glibc creates a thread. It shares memory, descriptors and namespaces.
 _THREAD_CLONE_FLAGS = 0x003D_0F00
-# In the sandbox's process namespace.
-PROGRAM_PID = 2
+# In the sandbox's process namespace, after process 1 and the thread that forks the program.
+PROGRAM_PID = 3
 
 
 class _ArgumentCondition(ctypes.Structure):
@@ -60,7 +67,7 @@ def wait_for_program(pid: int) -> int:
 def prepare_restrictions(memory_bytes: int, *, is_program: bool) -> Callable[[], None]:
     """Return a function that restricts its process. The filter forbids raising a limit again."""
     limits = {
-        resource.RLIMIT_AS: memory_bytes,
+        resource.RLIMIT_AS: memory_bytes + PROGRAM_STACK_BYTES,
         resource.RLIMIT_NOFILE: MAX_OPEN_FILES,
         resource.RLIMIT_CORE: 0,
         resource.RLIMIT_CPU: MAX_CPU_S,
@@ -82,13 +89,21 @@ def prepare_restrictions(memory_bytes: int, *, is_program: bool) -> Callable[[],
     add_rule(
         "mmap", _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_SHARED, 0)
     )
+    for command in _DESCRIPTOR_COMMANDS:
+        add_rule("fcntl", _ArgumentCondition(1, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, command))
     if is_program:
+        # A mapping of standard input has only that file's pages.
+        add_rule(
+            "mmap",
+            _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_ANONYMOUS, 0),
+            _ArgumentCondition(_MMAP_DESCRIPTOR_INDEX, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, 0),
+        )
         add_rule(
             "clone", _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _THREAD_CLONE_FLAGS)
         )
         # A filter cannot read the flags of clone3. After this error, glibc calls clone instead.
         add_rule("clone3", action=_SECCOMP_ERRNO | errno.ENOSYS)
-        # Recursive programs raise their own stack limit. The address space limit still applies.
+        # Recursive programs read their own stack limit.
         add_rule(
             "prlimit64",
             _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, 0),

@@ -17,6 +17,7 @@ from rollex.environments.sandbox.bubblewrap import (
     ProgramKilledError,
     SandboxError,
     Stopwatch,
+    TotalTimeLimitError,
     build_command,
     has_too_many_threads,
     kill_descendants,
@@ -35,8 +36,12 @@ MAX_ROUND_TRIP_COUNT = 250_000
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
 _EXIT_FAILED, _EXIT_INCONCLUSIVE, _EXIT_KILLED = 65, 66, 67
 _SCORES = {64: Score(1.0), _EXIT_FAILED: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
-# For all attempts, with their waits for a processor. The runner kills a scorer after 60 s.
+# For all attempts at tests that are source, without their waits for a processor.
 _MAX_TOTAL_TIME_S = 50.0
+# An attempt may wait for a processor this many times as long.
+_MAX_WAIT_FACTOR = 2
+# For all runs in one sandbox, with every wait. The runner kills a scorer after six minutes.
+MAX_SANDBOX_TIME_S = 300.0
 # For one more attempt without round trips, if those have used up `_MAX_TOTAL_TIME_S`.
 _MAX_ONE_PROCESS_TIME_S = 7.0
 _ONE_PROCESS_PROGRAM = """
@@ -52,10 +57,18 @@ _SELF_TEST_PROGRAM = """
 import concurrent.futures, dataclasses, fractions, heapq, math, numpy, random, typing
 answer = concurrent.futures.ThreadPoolExecutor().submit(numpy.dot, 6, 7).result().item()
 """
+# The limits on recursion differ between releases of Python.
+_SELF_TEST_SCRIPT = """
+import functools, sys
+sys.setrecursionlimit(10**6)
+count_levels = functools.cache(lambda n: n and count_levels(n - 1) + 1)
+print(count_levels(int(input())))
+"""
+_SELF_TEST_DEPTH = "20000"
 _SELF_TEST_MEMORY_MB = 512
 
 
-class RoundTripLimitError(SandboxError):
+class RoundTripLimitError(TotalTimeLimitError):
     """The process boundary used up the time, so the program may be correct."""
 
 
@@ -86,6 +99,10 @@ class Sandbox:
         self._timeout_s = _SELF_TEST_TIMEOUT_S
         if not self.run_tests(_SELF_TEST_PROGRAM, "assert answer == 42", ["answer"]).value:
             raise SandboxError("a correct program failed the sandbox's self-test")
+        self._server_command = build_command(bubblewrap, "fork_server.py", _SELF_TEST_MEMORY_MB)
+        result = self.run_program(_SELF_TEST_SCRIPT, _SELF_TEST_DEPTH)
+        if result.stdout.strip() != _SELF_TEST_DEPTH:
+            raise SandboxError(f"a deep recursion failed the sandbox's self-test: {result}")
         self._command = build_command(bubblewrap, "harness.py", limits.memory_mb)
         self._server_command = build_command(bubblewrap, "fork_server.py", limits.memory_mb)
         self._timeout_s = limits.timeout_s
@@ -97,10 +114,16 @@ class Sandbox:
         with self.load_program(source) as program:
             return program.run_input(stdin, max_output_bytes)
 
-    def load_program(self, source: str, function_name: str = "") -> LoadedProgram:
+    def load_program(
+        self, source: str, function_name: str = "", max_total_s: float | None = None
+    ) -> LoadedProgram:
         """Start one sandbox for many runs of `source`, each in a new process."""
         return LoadedProgram(
-            self._server_command, source, function_name, self._timeout_s, _MAX_TOTAL_TIME_S
+            self._server_command,
+            source,
+            function_name,
+            self._timeout_s,
+            max_total_s or MAX_SANDBOX_TIME_S,
         )
 
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
@@ -143,9 +166,9 @@ class Sandbox:
 def _run_command(
     command: list[str], request: bytes, timeout_s: float, max_elapsed_s: float
 ) -> _Attempt:
-    """Round trips and waits for a processor count toward `max_elapsed_s` only.
+    """Round trips count toward `max_elapsed_s` only.
 
-    Pauses count toward neither limit.
+    Pauses count toward neither limit, nor do waits for a processor, up to `_MAX_WAIT_FACTOR`.
     """
     # `communicate` cannot resume writing to a pipe after a timeout.
     read_descriptor, write_descriptor = os.pipe()
@@ -167,9 +190,8 @@ def _run_command(
         stack.callback(process.kill)
         os.set_blocking(progress_descriptor, False)
         stopwatch, round_trip_count, limit_s = Stopwatch(), 0, timeout_s
-        while (elapsed_s := stopwatch.elapsed_s) < max_elapsed_s and (
-            elapsed_s < limit_s or elapsed_s < limit_s + measure_cpu_wait(process.pid)
-        ):
+        wait_s, max_wait_s = 0.0, _MAX_WAIT_FACTOR * max_elapsed_s
+        while (elapsed_s := stopwatch.elapsed_s - wait_s) < min(limit_s, max_elapsed_s):
             errors = None
             with contextlib.suppress(subprocess.TimeoutExpired):
                 # The harness closes stderr before it runs either source, which bounds this.
@@ -184,6 +206,8 @@ def _run_command(
                 return _Attempt(_EXIT_FAILED, b"", elapsed_s, round_trip_count)
             limit_s = timeout_s + round_trip_count * _ROUND_TRIP_ALLOWANCE_S
             stopwatch.poll_clock()
+            if stopwatch.elapsed_s - wait_s >= min(limit_s, max_elapsed_s):
+                wait_s = min(max(wait_s, measure_cpu_wait(process.pid)), max_wait_s)
         kill_descendants(process)
         if elapsed_s < limit_s and round_trip_count:
             raise RoundTripLimitError(

@@ -34,7 +34,7 @@ _ADDRESS = re.compile(r"(?<= at 0x)[0-9a-f]{6,16}")
 # A rescore replays all calls of an episode, and is killed after 60 s.
 _MAX_EPISODE_TIME_S = 40
 _MAX_STDOUT_BYTES = 2**16
-# `LoadedProgram` has 50 s for all its runs.
+# `LoadedProgram` limits the time of all its runs.
 _MAX_SANDBOX_AGE_S = 10.0
 
 

@@ -15,6 +15,7 @@ import numpy as np
 import psutil
 from msgspec import Struct
 
+from rollex.memory_files import create_memory_file
 from rollex.weights.parallel import Buffer
 
 
@@ -47,9 +48,9 @@ def create_shared_buffer(size: int) -> SharedBuffer:
     name, path, inode = f"rollex-{secrets.token_hex(10)}", None, None
     if sys.platform == "win32":
         buffer = SharedBuffer(-1, size, tagname=name)
-    elif hasattr(os, "memfd_create"):
+    elif sys.platform == "linux":
         # Named memory would count against /dev/shm, which has 64 MB in a Docker container.
-        descriptor = os.memfd_create(name)
+        descriptor = create_memory_file(name)
         os.ftruncate(descriptor, size)
         buffer, path = SharedBuffer(descriptor, size), f"/proc/{os.getpid()}/fd/{descriptor}"
         inode = os.fstat(descriptor).st_ino
