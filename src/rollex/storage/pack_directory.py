@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from rollex.exchange.tables import DigestMap
+from rollex.storage.blob_batch import BULK_FLAG
 from rollex.storage.disk import Disk
 from rollex.storage.missing_files import MissingFileError, check_same_directory
 from rollex.storage.pack_file import Location, Pack, Scan, create_pack_name, find_pack_paths
@@ -50,6 +51,8 @@ class PackDirectory:
 
     def __init__(self, disk: Disk, path: Path) -> None:
         self.index: DigestMap[Location] = DigestMap()
+        # The indexed blobs whose only flag is `BULK_FLAG`.
+        self.private_bulk_digests: dict[bytes, None] = {}
         # A dict for its insertion order, oldest pack first.
         self.packs: dict[Pack, None] = {}
         # The packs whose records a read error may hide. Each counts as in use.
@@ -103,6 +106,8 @@ class PackDirectory:
             location.flags |= previous.flags
             self.remove_blobs([digest])
         shard[digest] = location
+        if location.flags == BULK_FLAG:
+            self.private_bulk_digests[digest] = None
         pack = location.pack
         pack.digests[digest] = None
         pack.indexed_count += 1
@@ -114,6 +119,8 @@ class PackDirectory:
             if location is not None:
                 location.pack.indexed_count -= 1
                 location.pack.indexed_bytes -= location.size
+                if location.flags == BULK_FLAG:
+                    del self.private_bulk_digests[digest]
 
     def list_digests(self, pack: Pack) -> list[bytes]:
         """Return the digests of the blobs whose indexed copy is in `pack`."""

@@ -126,6 +126,10 @@ class Inventory:
         """Whether `take_repairs` has work to do."""
         return any(schedule.is_due(now_s) for schedule in self._repairs.values())
 
+    def is_pinned(self, digest: bytes) -> bool:
+        record = self._records.get_shard(digest).get(digest)
+        return record is not None and record.is_live and record.is_pinned
+
     def needs_earlier_copy(self, digest: bytes) -> bool:
         """Whether the ledger may rely on a copy that an earlier run wrote."""
         record = self._records.get_shard(digest).get(digest)

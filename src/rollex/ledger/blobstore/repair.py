@@ -83,6 +83,9 @@ class Repairer:
         self._unwritten_bytes = 0
         self._has_progressed = asyncio.Event()
 
+    def list_flag_connections(self) -> list[StoreConnection]:
+        return [peer.flag_connection for peer in self._peers]
+
     async def run_repairs(self) -> None:
         """Repair until cancelled."""
         try:

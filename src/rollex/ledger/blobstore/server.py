@@ -18,6 +18,7 @@ from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
 from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.ledger.blobstore.maintenance import Maintenance, retry_disk_call
+from rollex.ledger.blobstore.public_flags import run_flag_comparisons
 from rollex.ledger.blobstore.repair import Repairer
 from rollex.ledger.blobstore.repair_pacer import RepairPacer
 from rollex.ledger.client.replicas import LedgerClient
@@ -155,6 +156,10 @@ class _Store:
                 for writer in (self._sample_writer, self._bulk_writer, self._maintenance_writer):
                     tasks.create_task(writer.run_commits())
                 tasks.create_task(repairer.run_repairs())
+                for peer in repairer.list_flag_connections():
+                    tasks.create_task(
+                        run_flag_comparisons(peer, self._inventory, self._directory, maintenance)
+                    )
                 tasks.create_task(maintenance.complete_scans())
                 tasks.create_task(maintenance.run_scrubs())
                 tasks.create_task(maintenance.run_compactions())
