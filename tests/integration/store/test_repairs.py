@@ -1,6 +1,5 @@
 """What a store fetches from its peers, apart from a missing blob once."""
 
-import asyncio
 import contextlib
 from unittest import mock
 
@@ -28,3 +27,24 @@ async def test_store_that_missed_a_public_upload_gets_its_flag(cluster: StoreClu
             return [blob.digest async for blobs in batches for blob in blobs]
 
         assert await poll_until(list_public_digests) == digests[:1]
+
+
+async def test_full_store_downloads_a_missing_blob_once(cluster: StoreCluster, monkeypatch):
+    monkeypatch.setattr(repair, "WRITE_RETRY_INTERVAL_S", 0.05, raising=False)
+    disk, fetch_blobs, fetched_blobs = cluster.disks[2], StoreConnection.fetch_blobs, []
+
+    async def fetch_and_record(*arguments):
+        result = await fetch_blobs(*arguments)
+        fetched_blobs.extend(result[1])
+        return result
+
+    monkeypatch.setattr(StoreConnection, "fetch_blobs", fetch_and_record)
+    disk.failing_operation = "write"
+    digests = cluster.pin_upload(await cluster.client.put_blobs([b"payload"]))
+    await wait_until(lambda: fetched_blobs)
+    with mock.patch.object(disk, "write_parts_at", wraps=disk.write_parts_at) as write:
+        await wait_until(lambda: write.call_count >= 4)
+    assert len(fetched_blobs) == 1
+
+    disk.failing_operation = None
+    await cluster.wait_for_copies(2, digests, 1)

@@ -126,6 +126,9 @@ class Inventory:
         """Whether `take_repairs` has work to do."""
         return any(schedule.is_due(now_s) for schedule in self._repairs.values())
 
+    def is_missing(self, digest: bytes) -> bool:
+        return bool(self._find_missing([digest]))
+
     def is_pinned(self, digest: bytes) -> bool:
         record = self._records.get_shard(digest).get(digest)
         return record is not None and record.is_live and record.is_pinned

@@ -22,6 +22,7 @@ CHECK_INTERVAL_S = 0.1
 # Once the store is current, a missing blob is repaired after a delay in any case.
 CURRENT_CHECK_INTERVAL_S = 1.0
 PACING_INTERVAL_S = 0.02
+WRITE_RETRY_INTERVAL_S = 1.0
 CONCURRENT_LOCAL_READ_COUNT = 3
 # Half of a reply's limit, so that one reply nearly always answers a whole request.
 REQUEST_BYTES = 256 * 2**10
@@ -139,18 +140,27 @@ class Repairer:
         self._pacer.record_reply(expected_bytes, byte_count, time.monotonic())
         self._unwritten_bytes += byte_count
         self._has_progressed.set()
-        try:
-            for peer in self._peers:
-                if peer is not source:
-                    await _copy_public_flags(peer.flag_connection, blobs)
-            await self._maintenance.write_copies(blobs)
-            _REPAIRED_BLOBS.inc(len(blobs))
-        except RefusedError as error:
-            _logger.debug("cannot write fetched blobs: %s", error)
+        for peer in self._peers:
+            if peer is not source:
+                await _copy_public_flags(peer.flag_connection, blobs)
+        await self._write_blobs(blobs)
         self._unwritten_bytes -= byte_count
         self._has_progressed.set()
         absent_digests.difference_update(unreadable_digests)
         self._inventory.finish_repairs(digests, absent_digests, time.monotonic())
+
+    async def _write_blobs(self, blobs: list[Blob]) -> None:
+        """Keep `blobs` until they are written or not needed, which stops further downloads."""
+        while blobs:
+            try:
+                await self._maintenance.write_copies(blobs)
+            except RefusedError as error:
+                _logger.debug("cannot write fetched blobs: %s", error)
+                await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
+                blobs = [blob for blob in blobs if self._inventory.is_missing(blob.digest)]
+            else:
+                _REPAIRED_BLOBS.inc(len(blobs))
+                return
 
     async def _fetch_blobs(
         self, digests: list[bytes], expected_bytes: int

@@ -153,7 +153,7 @@ class _Store:
         self._export_gauges()
         try:
             async with asyncio.TaskGroup() as tasks:
-                for writer in (self._sample_writer, self._bulk_writer, self._maintenance_writer):
+                for writer in self._list_writers():
                     tasks.create_task(writer.run_commits())
                 tasks.create_task(repairer.run_repairs())
                 for peer in repairer.list_flag_connections():
@@ -239,10 +239,7 @@ class _Store:
                     disk_bytes = self._directory.count_file_bytes()
                     next_count_at = now + self._directory.scale_interval(FEED_INTERVAL_S)
                 poll = self._inventory.create_feed_request(disk_bytes)
-                is_full = any(
-                    writer.monitor.is_disk_full
-                    for writer in (self._sample_writer, self._bulk_writer)
-                )
+                is_full = any(writer.monitor.is_disk_full for writer in self._list_writers())
                 poll = replace(poll, disk_fault=self._find_disk_fault(), is_disk_full=is_full)
                 request = msgspec.msgpack.encode(poll)
                 try:
@@ -326,9 +323,11 @@ class _Store:
                 has_written = True
             await asyncio.sleep(MARKER_INTERVAL_S)
 
+    def _list_writers(self) -> list[PackWriter]:
+        return [self._sample_writer, self._bulk_writer, self._maintenance_writer]
+
     def _find_disk_fault(self) -> str | None:
-        writers = (self._sample_writer, self._bulk_writer, self._maintenance_writer)
-        monitors = [*(writer.monitor for writer in writers), self._marker_monitor]
+        monitors = [*(writer.monitor for writer in self._list_writers()), self._marker_monitor]
         return next(filter(None, map(WriteMonitor.describe_fault, monitors)), None)
 
     def _record_corruption(self, digest: bytes, cause: str) -> None:
