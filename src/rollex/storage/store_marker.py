@@ -85,6 +85,12 @@ class StoreMarker:
         is_lost = condition is not None and condition.is_lost
         return recorded is not None and (is_lost or not found or found.disk_id != recorded.disk_id)
 
+    def is_generation_recorded(self, record_path: Path) -> bool:
+        """Whether a start now would find the directory repaired, and not replaced."""
+        recorded = MarkerFile(record_path).read_marker()
+        found = MarkerFile(self._counter_path).read_marker()
+        return bool(recorded and found and found.write_count and found.disk_id == recorded.disk_id)
+
     def record_generation(self, record_path: Path, disk: Disk) -> None:
         """Name the directory, once it is repaired, in a file outside it."""
         condition = self.read_condition()

@@ -123,6 +123,19 @@ async def test_two_stores_without_their_packs_make_the_ledger_wait(ledger, tmp_p
     await wait_for_reason(ledger, LOST_DISKS_REASON)
 
 
+async def test_node_in_service_counts_as_intact_at_once(ledger, tmp_path):
+    await write_and_stop(ledger)
+    shutil.rmtree(tmp_path / "0.store")
+    ledger.start(*NODE_INDEXES)
+    await wait_for_reason(ledger, None, [0])
+    await ledger.stop(0, 1)
+
+    shutil.rmtree(tmp_path / "1")
+    ledger.start(0, 1)
+    await ledger.list_nodes()
+    await ledger.check_invites()
+
+
 async def test_failed_trust_disk_sends_no_permission(ledger, tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(replicas, "MAX_TRUST_DISK_ATTEMPTS", 1)
     await write_and_stop(ledger)

@@ -314,14 +314,18 @@ class _Store:
         has_written = False
         while True:
             self._marker_monitor.record_start()
+            is_current = self._inventory.is_current
             try:
-                await asyncio.to_thread(advance_counter, has_written, self._inventory.is_current)
+                await asyncio.to_thread(advance_counter, has_written, is_current)
             except OSError as error:
                 self._marker_monitor.record_result(error)
             else:
                 self._marker_monitor.record_result(None)
                 has_written = True
-            await asyncio.sleep(MARKER_INTERVAL_S)
+            # The end of a repair is recorded at once, since the node's status waits for that.
+            next_write_at = time.monotonic() + MARKER_INTERVAL_S
+            while self._inventory.is_current == is_current and time.monotonic() < next_write_at:
+                await asyncio.sleep(FEED_INTERVAL_S)
 
     def _list_writers(self) -> list[PackWriter]:
         return [self._sample_writer, self._bulk_writer, self._maintenance_writer]

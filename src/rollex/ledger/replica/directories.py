@@ -13,6 +13,8 @@ from rollex.storage.replica_storage import ReplicaStorage
 from rollex.storage.store_marker import StoreMarker
 
 CHECK_INTERVAL_S = 0.5
+# The node is not in service until its store's repair is recorded.
+UNRECORDED_CHECK_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -21,6 +23,8 @@ class NodeDirectories:
     def __init__(
         self, storage: ReplicaStorage, store_marker: StoreMarker | None, generation_path: Path
     ) -> None:
+        # False while a restart would still count the store's directory as lost.
+        self.is_repair_recorded = store_marker is None
         self._storage = storage
         self._marker = store_marker
         self._generation_path = generation_path
@@ -50,7 +54,8 @@ class NodeDirectories:
         while True:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._check_directories, node.recovery is None)
-            await asyncio.sleep(CHECK_INTERVAL_S)
+            is_recorded = self.is_repair_recorded
+            await asyncio.sleep(CHECK_INTERVAL_S if is_recorded else UNRECORDED_CHECK_INTERVAL_S)
 
     def _check_directories(self, has_recovered: bool) -> None:
         self._storage.check_directory()
@@ -63,3 +68,4 @@ class NodeDirectories:
                 raise RollexError("the store's directory is empty or old; restart to recover")
         if has_recovered:
             marker.record_generation(self._generation_path, Disk())
+        self.is_repair_recorded = marker.is_generation_recorded(self._generation_path)

@@ -482,6 +482,7 @@ class _Replica:
                 self._persistence.write_error,
                 self._peers.find_refusal(),
                 self._peers.list_connected_indexes(),
+                is_repair_recorded=self._directories.is_repair_recorded,
             ),
             last_index=log.last_index,
             durable_index=state.durable_index,

@@ -34,6 +34,8 @@ def describe_waiting_reason(
     write_error: OSError | None,
     peer_refusal: RefusedError | None = None,
     connected_peer_indexes: Collection[int] = (),
+    *,
+    is_repair_recorded: bool = True,
 ) -> str | None:
     """Return why the node is not fully in service, or None if it is."""
     node = core.node
@@ -56,10 +58,12 @@ def describe_waiting_reason(
         return "its state machine does not answer; it may be loading a snapshot"
     if node.leader_index is None:
         return "no leader; an election needs one more node that has recovered"
-    return BARRIER_REASON if core.is_at_barrier else _describe_store(core)
+    if core.is_at_barrier:
+        return BARRIER_REASON
+    return _describe_store(core, is_repair_recorded and node.state.is_disk_intact)
 
 
-def _describe_store(core: ReplicaCore) -> str | None:
+def _describe_store(core: ReplicaCore, is_repair_recorded: bool) -> str | None:
     if core.is_store_silent:
         return "its blob store does not answer; start it, or read its log"
     if core.store_disk_fault is not None:
@@ -70,6 +74,8 @@ def _describe_store(core: ReplicaCore) -> str | None:
         return KEPT_BLOBS_REASON
     if core.is_store_full:
         return STORE_FULL_REASON
+    if not is_repair_recorded:
+        return _STORE_REASON
     return STORE_BEHIND_REASON if core.overdue_blob_count else None
 
 
