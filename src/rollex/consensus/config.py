@@ -35,6 +35,8 @@ class Config:
     max_tick_ms: int = 250
     # Ledger time stops while it is this far ahead of the last committed entry.
     max_uncommitted_ms: int = 1000
+    # And while it is this far ahead of the last applied one, since clients then get no answer.
+    max_unapplied_ms: int = 5000
 
     max_append_bytes: int = 256 * 2**10
     # Sent to one follower and not yet fsynced there. A leader sends this much without a pause to

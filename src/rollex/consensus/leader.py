@@ -58,6 +58,8 @@ class Leader:
         state, log = self._state, self._state.log
         last_time_ms = log.get_entry(log.last_index).time_ms
         max_time_ms = log.get_entry(state.commit_index).time_ms + state.config.max_uncommitted_ms
+        if state.applied_time_ms is not None:
+            max_time_ms = min(max_time_ms, state.applied_time_ms + state.config.max_unapplied_ms)
         elapsed_ms = 0 if self.is_time_paused else state.now_ms - self._stamped_at_ms
         time_ms = min(last_time_ms + elapsed_ms, max_time_ms)
         self._stamped_at_ms = state.now_ms

@@ -37,6 +37,8 @@ class State:
         self.has_run_before = durable.has_marker
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
+        # The ledger time of the last entry that the state machine has applied, if the host has one.
+        self.applied_time_ms: int | None = None
         self._loaded_commit_index = durable.commit_index
         # What was read at the start may be in the page cache only, until the first write is done.
         self.durable_index = 0

@@ -1,12 +1,15 @@
 """A follower whose applier has stopped must not buffer the log without bound."""
 
 from random import Random
+from unittest.mock import Mock
 
 from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState
 from rollex.consensus.log import Entry, Position, Snapshot
 from rollex.consensus.messages import Append, SnapshotChunk
 from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.jobs import JobQueue
+from tests.unit.consensus.test_scenarios import Nodes
 
 CONFIG = Config(0, max_unapplied_bytes=10_000)
 
@@ -48,3 +51,19 @@ def test_backlog_behind_a_received_snapshot_does_not_delay_that_snapshot():
     core.node.receive(create_snapshot_message(100))
     entries = [Entry(1, 0, bytes(2 * CONFIG.max_unapplied_bytes))]
     assert deliver_message(core, Append(1, 1, Position(1, 100), entries, 101, 0))
+
+
+def test_ledger_time_stops_while_the_leader_applies_nothing():
+    nodes = Nodes()
+    state = nodes.running[nodes.a].state
+    jobs = JobQueue(state)
+
+    def commit_for(duration_ms):
+        for _ in range(duration_ms // 200):
+            assert nodes.commit(b"tick")
+        return state.log.get_entry(state.commit_index).time_ms
+
+    assert commit_for(30_000) <= 5000
+    for job in jobs.take_jobs({}):
+        jobs.handle_report(Mock(results=[None] * len(job.entries), apply_time_s=0))
+    assert commit_for(2000) > 6000

@@ -37,6 +37,7 @@ class JobQueue:
         # The index that the state has after the jobs that were taken so far.
         self.sent_index = 0
         self._state = state
+        state.applied_time_ms = state.log.snapshot.time_ms
         # What the next job does besides applying entries.
         self._next: _PendingJob | None = None
         self._unreported: deque[_PendingJob] = deque()
@@ -116,6 +117,8 @@ class JobQueue:
         self._progress_at_ms = self._state.now_ms
         self.applied_index = pending.job.previous_index
         self.apply_time_s += report.apply_time_s
+        if pending.job.entries:
+            self._state.applied_time_ms = pending.job.entries[-1].time_ms
         self._unreported_query_count -= len(pending.job.queries)
         for count, (responder, result) in enumerate(
             zip(pending.responders, report.results, strict=True)
