@@ -8,11 +8,12 @@ from msgspec import Struct
 
 # The approximate memory of an entry apart from its command.
 ENTRY_OVERHEAD_BYTES = 128
-# A snapshot records each step of at least this many terms between two consecutive entries.
-MIN_TERM_GAP = 1024
 # A node that recovers without a peer's reply skips one to two times this many terms, since that
 # peer may have used terms that no other disk records.
 MIN_SKIPPED_TERMS = 2**20
+# A snapshot records each step of at least this many terms between two consecutive entries. Only
+# such a skip makes one: an election adds one term, and only once two nodes have fsynced the last.
+MIN_TERM_GAP = MIN_SKIPPED_TERMS // 2
 # Each restore begins a generation. Of two snapshots, the one with the higher term must also have
 # the higher index, so a generation has this many terms and this many indexes.
 GENERATION_SIZE = 2**32

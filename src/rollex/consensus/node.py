@@ -88,7 +88,7 @@ class Node:
                 self.follower = None
             self.recovery.send_probes()
             self._finish_recovery(self.recovery)
-        elif state.now_ms >= self._campaign_at_ms:
+        elif state.now_ms >= self._campaign_at_ms and state.durable_term == state.term:
             self._start_campaign(is_pre_vote=True)
 
     def report_disconnect(self, peer_index: int) -> None:
@@ -218,11 +218,15 @@ class Node:
             return
         if request.term > state.term:
             self._enter_term(request.term)
+        can_vote = state.voted_for in (None, request.sender)
+        if request.is_pre_vote:
+            # Otherwise, while this node cannot write, each timeout would add a term.
+            can_vote = state.durable_term == state.term
         is_granted = (
             request.term == state.term
             and request.last_position >= state.log.last_position
             and not state.has_other_committed_gap(request.term_gaps)
-            and (request.is_pre_vote or state.voted_for in (None, request.sender))
+            and can_vote
         )
         reply = VoteReply(
             state.node_index,

@@ -27,6 +27,7 @@ class State:
         self.incarnation = incarnation
         self.now_ms = 0
         self.term = durable.term
+        self.durable_term = self._pending_term = durable.term
         self.voted_for = durable.voted_for
         self.is_voter = durable.is_current
         self.has_lost_data = durable.has_lost_data and not durable.is_current
@@ -117,6 +118,7 @@ class State:
         )
         write = Write(record, self._unwritten_chunks, self.is_voter, log.ledger_id)
         self._written_index = self._pending_durable_index = log.last_index
+        self._pending_term = self.term
         self._messages_after_current_write = self._messages_after_next_write
         self._messages_after_next_write = []
         self._unwritten_chunks, self._is_loss_pending = None, self.has_lost_data
@@ -129,7 +131,7 @@ class State:
         duration_ms = self.now_ms - self._write_started_at_ms
         self.write_latency_ms = min(duration_ms, self._last_write_duration_ms)
         self._last_write_duration_ms = duration_ms
-        self.durable_index = self._pending_durable_index
+        self.durable_index, self.durable_term = self._pending_durable_index, self._pending_term
         self._is_loss_durable = self._is_loss_pending
         self.outbox += self._messages_after_current_write
 

@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from rollex.consensus.log import Entry, Log, Snapshot
 from tests.simulation.disk import SimulatedDisk
 from tests.unit.consensus.test_scenarios import STEP_MS, Nodes
 
@@ -50,3 +51,22 @@ def test_write_that_hung_delays_no_later_election():
         node.confirm_write()
     assert measure_first_commit_ms(nodes, [0] * 3) < 2000
     assert all(node.state.write_latency_ms <= STEP_MS for node in nodes.running.values())
+
+
+@pytest.mark.parametrize("full_disk_count", [1, 2])
+def test_terms_do_not_rise_while_a_node_that_is_needed_cannot_write(full_disk_count):
+    nodes = Nodes()
+    first_term = nodes.running[nodes.a].state.term
+    nodes.isolate(nodes.a)
+    nodes.stalled = {*[nodes.b, nodes.c][:full_disk_count]}
+    nodes.run_for(120_000)
+    assert max(node.state.term for node in nodes.running.values()) <= first_term + 2
+
+    nodes.stalled, nodes.blocked_links = set(), set()
+    nodes.run_for(5000)
+    assert nodes.commit(b"later")
+
+
+def test_many_elections_without_an_entry_are_no_forced_recovery():
+    log = Log(Snapshot(), [Entry(1, 0, b""), Entry(100_000, 0, b"")])
+    assert log.find_recovery_epoch() == 0
