@@ -22,6 +22,7 @@ class CommitPoint(Struct, frozen=True, array_like=True):
 
     ledger_id: int
     position: Position
+    # 0 from a witness whose file may have been rolled back together with a log.
     time_ms: int
 
 
@@ -40,14 +41,35 @@ def merge_commit_points(latest: dict[int, CommitPoint], points: Iterable[CommitP
             latest[point.ledger_id] = point
 
 
-def is_provably_absent(state: State, point: CommitPoint) -> bool:
-    """Return whether a later entry is committed in this node's log, and `point` is not in it."""
-    log, position = state.log, point.position
-    if point.ledger_id != log.ledger_id or log.get_position(state.commit_index) < position:
-        return False
-    if position.log_index >= log.base_index:
-        return not log.has_position(position)
-    return state.contradicts_commit(position) or log.snapshot.excludes_position(position)
+class RollbackDetector:
+    """Recognizes a point that is reported only after the ledger has resumed without it."""
+
+    def __init__(self, state: State) -> None:
+        self._state = state
+        # The term and last index of this leader when a point beyond its commits first arrived.
+        self._pending_proof: tuple[int, int, Position] | None = None
+
+    def is_absent(self, point: CommitPoint) -> bool:
+        """Return whether this node, which must be the leader, can prove that it lacks `point`."""
+        state, log, position = self._state, self._state.log, point.position
+        if point.ledger_id != log.ledger_id:
+            return False
+        if log.get_position(state.commit_index) < position:
+            return self._has_committed_since_report(position)
+        if position.log_index < log.base_index:
+            return state.contradicts_commit(position) or log.snapshot.excludes_position(position)
+        # Three old disks use the same terms again, but hardly with the same times.
+        return not log.has_position(position) or (
+            point.time_ms not in (0, log.get_entry(position.log_index).time_ms)
+        )
+
+    def _has_committed_since_report(self, position: Position) -> bool:
+        """If so, this leader was not deposed when `position` was committed, and must have it."""
+        state, proof = self._state, self._pending_proof
+        if proof is None or proof[0] != state.term or state.log.has_position(proof[2]):
+            self._pending_proof = state.term, state.log.last_index, position
+            return False
+        return state.commit_index > proof[1] and position >= proof[2]
 
 
 class WitnessReports:

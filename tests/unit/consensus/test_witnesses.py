@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from rollex.consensus.witnesses import STALE_REPORT_WAIT_MS, get_commit_point, is_provably_absent
+from rollex.consensus.log import Position
+from rollex.consensus.witnesses import STALE_REPORT_WAIT_MS, RollbackDetector, get_commit_point
 from tests.simulation.disk import Image, SimulatedDisk
 from tests.unit.consensus.test_repeated_recoveries import create_restored_disk
 from tests.unit.consensus.test_scenarios import Nodes
@@ -123,14 +124,31 @@ def test_restored_ledger_ignores_the_points_of_an_earlier_one(nodes):
     assert nodes.has_leader_after(5000)
 
 
-def test_leader_recognizes_a_point_that_arrives_after_a_rollback(nodes):
+@pytest.mark.parametrize("term_offset", [-1, 0, 1])
+def test_leader_recognizes_a_point_that_arrives_after_a_rollback(nodes, term_offset):
     nodes.roll_disks_back(nodes.a, nodes.b)
     nodes.start(0, 1, 2)
     nodes.report_points(nodes.early_point)
     assert nodes.has_leader_after(5000)
+    state = nodes.running[nodes.get_leader_index()].state
+    position = Position(state.term + term_offset, state.log.last_index + 1)
+    lost_point, detector = replace(nodes.point, position=position), RollbackDetector(state)
+    detector.is_absent(lost_point)
     for _ in range(3):
-        state = nodes.running[nodes.get_leader_index()].state
-        assert is_provably_absent(state, nodes.point)
-        assert not is_provably_absent(state, nodes.early_point)
-        assert not is_provably_absent(state, nodes.get_point())
         assert nodes.commit(b"later")
+        assert detector.is_absent(lost_point)
+        assert not detector.is_absent(nodes.early_point)
+        assert not detector.is_absent(nodes.get_point())
+
+
+def test_deposed_leader_does_not_take_a_later_point_for_a_rollback():
+    nodes = Nodes()
+    deposed = nodes.running[nodes.a]
+    detector = RollbackDetector(deposed.state)
+    del nodes.running[nodes.a]
+    nodes.run_for(5000)
+    assert nodes.commit(b"later")
+    point = get_commit_point(nodes.running[nodes.get_leader_index()].state)
+    for _ in range(3):
+        assert not detector.is_absent(point)
+        deposed.leader.propose(b"uncommitted")
