@@ -103,7 +103,7 @@ class BarrierState(StrEnum):
     PREPARED = "prepared"
 
 
-WITNESS_ROLES = (Role.GATEWAY, Role.VERIFIER, Role.LEARNER)
+WITNESS_ROLES = (Role.GATEWAY, Role.VERIFIER)
 # A witness has one for each of the latest ledger IDs that it has seen.
 MAX_COMMIT_POINTS = 16
 CommitPoints = Annotated[list[CommitPoint], Meta(max_length=MAX_COMMIT_POINTS)]
