@@ -72,7 +72,10 @@ def test_check_that_awaits_another_host_does_not_stop_admission(scenario, outcom
         for volunteer in others:
             volunteer.request_grant(0)
     assert not scenario.verification.is_behind
-    assert scenario.verification.delayed_task_count == 1
+    # An audit without a vote for a ban has ended, and its task is offered again.
+    has_ended = scenario.is_audit and outcome is Outcome.DOUBTFUL
+    assert scenario.verification.delayed_task_count == (not has_ended)
+    assert len(scenario.state.scheduling.reopened_group_ids) == has_ended
 
 
 @pytest.mark.parametrize("has_first_vote", [False, True])

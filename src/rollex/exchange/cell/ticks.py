@@ -13,7 +13,7 @@ from rollex.exchange.cell.scheduling import (
     tasks,
 )
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.verification import audits, delays, timeouts, volunteer_checks
+from rollex.exchange.cell.verification import audits, blocked, delays, timeouts, volunteer_checks
 from rollex.exchange.uploads import expire_stagings
 from rollex.protocol.commands import Tick
 
@@ -35,6 +35,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= audits.expire_holds(state, limit)
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
     has_more_work |= timeouts.expire_assignments(state, 2 * limit)
+    blocked.release_blocked_workers(state)
     delays.update_delays(state)
     offers.update_unassignable_tasks(state)
     if not seals.is_seal_burst(state):

@@ -187,5 +187,7 @@ def _expire_acknowledged_sample(state: CellState, sample: Sample) -> None:
     # Revealing after the step's last claim withholds a sample as surely as never revealing it.
     if sample.sample_id in state.get_group(sample.task_id).late_winner_ids:
         attribute_loss(state, sample, LeaseLoss.AGED_OUT)
-    discard_sample(state, sample, EXPIRED)
+    # Such a task may wait for the offline host at each attempt, and they would accumulate.
+    was_blocked = state.verification.skipped_rescores.get(sample.sample_id, False)
+    discard_sample(state, sample, EXPIRED, is_failure=was_blocked)
     advance_worker(state, worker)

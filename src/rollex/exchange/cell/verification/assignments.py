@@ -58,18 +58,21 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
 
 
 def count_blocked_checks(state: CellState) -> int:
-    """Count the checks on which no online host may vote, except in an outage of a whole pool."""
-    verification = state.verification
-    hosts_by_kind = [
-        {verifier.host for verifier in verification.list_verifiers(is_audit)}
-        for is_audit in (False, True)
-    ]
     return sum(
         len(queue)
-        for hosts, queues in zip(hosts_by_kind, verification.queues, strict=True)
-        for key, queue in queues.items()
-        if (hosts or key.voted_hosts) and not any(_may_vote(state, host, key) for host in hosts)
+        for is_audit in (False, True)
+        for _, queue in iterate_blocked_queues(state, is_audit)
     )
+
+
+def iterate_blocked_queues(
+    state: CellState, is_audit: bool
+) -> Iterator[tuple[QueueKey, dict[int, int]]]:
+    """Yield those on which no online host may vote, except first votes while none is online."""
+    hosts = {verifier.host for verifier in state.verification.list_verifiers(is_audit)}
+    for key, queue in state.verification.queues[is_audit].items():
+        if (hosts or key.voted_hosts) and not any(_may_vote(state, host, key) for host in hosts):
+            yield key, queue
 
 
 def _renew_leases(

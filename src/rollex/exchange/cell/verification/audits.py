@@ -2,7 +2,7 @@
 
 A sample is verified once it is rescored and no check is pending for it or for a sample that its
 worker had acknowledged before it. The second condition stops a burst of forgeries at the first
-one that is drawn.
+one that is drawn. It ignores the rescores in `skipped_rescores`.
 """
 
 import sys
@@ -190,7 +190,7 @@ def advance_workers(state: CellState, workers: Iterable[Worker]) -> None:
     verification, get_sample = state.verification, state.samples.get
     audits, holds = verification.audits, verification.hold_deadlines
     suspicions, volunteer_checks = verification.suspicions, verification.volunteer_checks
-    released = []
+    released, skipped_ids = [], []
     for worker in workers:
         if worker.deferred_rescore_ids:
             _queue_deferred_rescores(state, worker)
@@ -202,11 +202,16 @@ def advance_workers(state: CellState, workers: Iterable[Worker]) -> None:
                 break
             sample = get_sample(sample_id)
             if sample is not None and sample.state is ACKNOWLEDGED:
-                if sample.reward is None:
+                if sample.reward is not None:
+                    released.append(sample)
+                elif sample_id in verification.skipped_rescores:
+                    skipped_ids.append(sample_id)
+                else:
                     break
-                released.append(sample)
             released_count += 1
-        if released_count:
+        if skipped_ids:
+            unverified_ids[:released_count], skipped_ids = skipped_ids, []
+        elif released_count:
             del unverified_ids[:released_count]
     verify_samples(state, released)
 

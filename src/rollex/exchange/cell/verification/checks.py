@@ -80,6 +80,8 @@ def remove_check(state: CellState, is_audit: bool, sample_id: int) -> None:
         _dequeue_check(state, is_audit, sample_id, check)
     if verification.delayed_checks:
         verification.delayed_checks.pop((is_audit, sample_id), None)
+        if not is_audit:
+            verification.skipped_rescores.pop(sample_id, None)
     if (sample := check.sample) is None:
         return
     state.blobs.unpin(sample.blob_digest, state.time_ms, retain=False)

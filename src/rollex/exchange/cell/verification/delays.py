@@ -1,7 +1,9 @@
 """What admission control and operators learn of checks that wait."""
 
+from collections import Counter
 from collections.abc import Iterator
 from itertools import chain, islice, takewhile
+from typing import TypeVar
 
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
 from rollex.exchange.cell.state import CellState
@@ -10,11 +12,16 @@ from rollex.protocol.commands import PendingChecks
 from rollex.protocol.limits import CHECK_LEASE_MS
 from rollex.protocol.queries import PoolStatus
 
+_Key = TypeVar("_Key")
+
 _MIN_BACKLOG_AGE_MS = 5_000
 # Verifiers may hold too few rescores to delay half of a large fleet.
 _MAX_DELAYED_WORKERS = 128
 # The groups behind any further ones count toward the task limit.
 _MAX_LONG_CHECKS = 1024
+# Of a worker's skipped rescores to its other samples, against the other workers'.
+_MAX_ODDS_RATIO = 4
+_MAX_STREAK_COUNT = 8
 _MIN_LONG_AUDIT_MS = 500
 _LONG_AUDIT_TO_LATENCY_RATIO = 4
 _LATENCY_SMOOTHING = 1 / 16
@@ -47,6 +54,11 @@ def update_delays(state: CellState) -> None:
     check_count = len(verification.rescores) + len(verification.audits)
     interval_ms = min(check_count // _CHECKS_PER_SCAN_INTERVAL_MS, _MAX_SCAN_INTERVAL_MS)
     verification.next_delay_scan_ms = state.time_ms + interval_ms
+
+
+def iterate_long_check_ids(state: CellState) -> Iterator[tuple[bool, int]]:
+    """Yield the keys of `delayed_checks` that are older than a step and than a usual audit."""
+    return _iterate_older_ids(state.verification.delayed_checks, _find_long_check_cutoff_ms(state))
 
 
 def describe_pool(state: CellState, is_audit: bool) -> PoolStatus:
@@ -117,34 +129,62 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
     return False
 
 
+def _find_long_check_cutoff_ms(state: CellState) -> float:
+    long_audit_ms = _LONG_AUDIT_TO_LATENCY_RATIO * state.verification.audit_latency_ms
+    return state.time_ms - max(state.scheduling.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms)
+
+
 def _update_delayed_workers(state: CellState) -> None:
     """A long check holds a worker's samples, and so their groups. Others replace those."""
-    verification = state.verification
-    long_audit_ms = _LONG_AUDIT_TO_LATENCY_RATIO * verification.audit_latency_ms
-    cutoff_ms = state.time_ms - max(
-        state.scheduling.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms
+    verification, cutoff_ms = state.verification, _find_long_check_cutoff_ms(state)
+    skipped = verification.skipped_rescores
+    long_checks = (
+        verification.get_checks(is_audit)[sample_id]
+        for is_audit, sample_id in iterate_long_check_ids(state)
+        if is_audit or sample_id not in skipped or verification.rescores[sample_id].is_suspected
     )
-    delayed = takewhile(lambda item: item[1] < cutoff_ms, verification.delayed_checks.items())
-    worker_ids = {
-        verification.get_checks(is_audit)[sample_id].worker_id: None
-        for (is_audit, sample_id), _ in islice(delayed, _MAX_LONG_CHECKS)
-    }
+    worker_ids = {check.worker_id: None for check in islice(long_checks, _MAX_LONG_CHECKS)}
     for verifier in verification.verifiers.values():
         long_ids = _iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms)
         for sample_id in islice(long_ids, max(0, _MAX_LONG_CHECKS - len(worker_ids))):
             if (check := verification.audits.get(sample_id)) is not None:
                 worker_ids[check.worker_id] = None
+    held_ids = [key for worker_id in worker_ids for key in state.workers[worker_id].unverified_ids]
     group_ids = {
         sample.task_id // state.settings.group_size
-        for worker_id in worker_ids
-        for sample in state.samples.find_all(state.workers[worker_id].unverified_ids)
+        for sample in state.samples.find_all([*held_ids, *skipped])
         if sample.state is ACKNOWLEDGED
     }
-    verification.delayed_worker_ids = worker_ids
     verification.delayed_task_count = sum(
         state.scheduling.groups[key].unfinished_count for key in group_ids
     )
+    if skipped:
+        worker_ids |= dict.fromkeys(_list_often_skipped_worker_ids(state))
+    verification.delayed_worker_ids = worker_ids
 
 
-def _iterate_older_ids(times_ms: dict[int, int], cutoff_ms: float) -> Iterator[int]:
-    return takewhile(lambda sample_id: times_ms[sample_id] < cutoff_ms, times_ms)
+def _list_often_skipped_worker_ids(state: CellState) -> list[int]:
+    """Return the online workers whose rescores are skipped far more often than the others'.
+
+    One that omits its claims would hold the replacements too. If no rescore passes, as with private
+    references, or if replacements fill no step, this returns every worker that has a skipped one.
+    """
+    verification, settings, workers = state.verification, state.settings, state.workers
+    counts = Counter(verification.rescores[key].worker_id for key in verification.skipped_rescores)
+    max_step_count = settings.max_attempts + settings.context_lag_limit + 1
+    max_streak = max_step_count * state.scheduling.samples_per_step
+    if verification.skipped_streak > max_streak or counts.total() > _MAX_STREAK_COUNT * max_streak:
+        return [*counts]
+    online_ids = dict.fromkeys(each.worker_id for each in state.scheduling.sessions.values())
+    other_counts = {key: max(0, len(workers[key].sample_ids) - counts[key]) for key in online_ids}
+    other_total, total = sum(other_counts.values()), sum(counts[key] for key in online_ids)
+    return [
+        key
+        for key, other_count in other_counts.items()
+        if counts[key] * (other_total - other_count)
+        > _MAX_ODDS_RATIO * (total - counts[key]) * other_count
+    ]
+
+
+def _iterate_older_ids(times_ms: dict[_Key, int], cutoff_ms: float) -> Iterator[_Key]:
+    return takewhile(lambda key: times_ms[key] < cutoff_ms, times_ms)

@@ -58,6 +58,8 @@ def pass_rescores(state: CellState, passed: list[tuple[int, Check, Verdict | Vot
         sample.score_status_code = SCORE_STATUS_CODES.get(vote.detail, 0)
     for status in dict.fromkeys(statuses):
         increment_count(state.totals.score_status_counts, status, statuses.count(status))
+    if scored:
+        state.verification.skipped_streak = 0
     add_holds(state, scored)
     holds = state.verification.hold_deadlines
     released += [worker for worker, sample, _ in scored if sample.sample_id not in holds]

@@ -176,6 +176,13 @@ class VerificationState(Struct):
     delayed_task_count: int = 0
     # A scan that has visited many checks delays the next one.
     next_delay_scan_ms: int = 0
+    # The rescores that no longer hold their workers' later samples, each with whether it has had
+    # to wait for an offline host.
+    skipped_rescores: dict[int, bool] = {}
+    # How many were skipped since a rescore last passed.
+    skipped_streak: int = 0
+    # As of the last scan, the audits on which every online host has voted, but none for a ban.
+    audits_blocked_at_ms: dict[int, int] = {}
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores
