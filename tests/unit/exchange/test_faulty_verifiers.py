@@ -331,3 +331,35 @@ def test_dispute_is_assigned_before_older_checks(is_audit):
     scenario.advance_time(1)
     scenario.cast_vote(FIRST, FAIL)
     assert scenario.take_samples(SECOND, 1) == [scenario.sample]
+
+
+def crash_with_check(scenario, name, online_names):
+    """Return whether the process got the check before it timed out."""
+    scenario.poll_checks(name)
+    scenario.advance_while_polling(4, [name, *online_names])
+    has_check = bool(scenario.take_samples(name))
+    scenario.advance_while_polling(6, online_names)
+    check_invariants(scenario.state)
+    return has_check
+
+
+@each_kind
+def test_host_that_keeps_crashing_abstains_and_the_others_decide(is_audit):
+    scenario = Scenario(is_audit, "abc")
+    scenario.advance_while_polling(6, "bc")
+    takes = [crash_with_check(scenario, f"a{index}", "bc") for index in range(8)]
+    assert takes == [True] * 4 + [False] * 4
+    assert crash_with_check(scenario, "b1", "c")
+    scenario.take_and_vote(THIRD, PASS)
+    assert scenario.sample_state is SampleState.VERIFIED
+    assert scenario.worker.trust == scenario.trust
+
+
+@each_kind
+def test_payload_that_crashes_two_hosts_does_not_wait_for_the_third(is_audit):
+    scenario = Scenario(is_audit, "abc")
+    scenario.advance_while_polling(6, "")
+    for name in ("b1", "a1", "b2", "a2", "b3"):
+        assert scenario.sample_state is SampleState.ACKNOWLEDGED
+        assert crash_with_check(scenario, name, "")
+    assert scenario.sample_state is SampleState.REJECTED

@@ -9,6 +9,7 @@ from rollex.exchange.cell.verification.audits import start_spare_audits
 from rollex.exchange.cell.verification.checks import (
     CHECK_LIMITS_BY_EXIT_COUNT,
     FIRST_VOTE_KEYS,
+    count_exits,
     update_queue,
 )
 from rollex.exchange.cell.verification.holds import count_spare_audits
@@ -157,7 +158,7 @@ def _iterate_assignable_ids(
         return sample_ids
     checks = state.verification.get_checks(is_audit)
     held_ids = state.verification.verifiers[verifier_id].assignments[is_audit].assigned_at_ms
-    exit_counts = (len(checks[sample_id].exits) for sample_id in held_ids if sample_id in checks)
+    exit_counts = (count_exits(checks[sample_id]) for sample_id in held_ids if sample_id in checks)
     held_counts = [count for count in exit_counts if count in CHECK_LIMITS_BY_EXIT_COUNT]
     has_other_count = any(count != key.exit_count for count in held_counts)
     return islice(sample_ids, 0 if has_other_count else max(0, limit - len(held_counts)))

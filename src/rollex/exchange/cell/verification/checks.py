@@ -13,6 +13,7 @@ from rollex.protocol.samples import Sample
 FIRST_VOTE_KEYS = [QueueKey(kind) for kind in AuditKind]
 # To isolate a payload that ends verifiers, each holds at most this many checks of one exit count.
 CHECK_LIMITS_BY_EXIT_COUNT = {2: 64, 3: 8, 4: 1}
+MAX_EXIT_COUNT = max(CHECK_LIMITS_BY_EXIT_COUNT)
 _ERROR = Outcome.ERROR
 
 
@@ -32,6 +33,11 @@ def get_first_vote_queue(
     state: CellState, is_audit: bool, kind: AuditKind = AuditKind.FLOOR
 ) -> dict[int, int]:
     return state.verification.queues[is_audit].get(FIRST_VOTE_KEYS[kind], {})
+
+
+def count_exits(check: Check) -> int:
+    """A check stays isolated after any further exit."""
+    return min(len(check.exits), MAX_EXIT_COUNT)
 
 
 def count_queued_rescores(state: CellState) -> int:
@@ -63,7 +69,7 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
         elif check.claim is not None and not is_claim_confirmed(check.claim, vote):
             is_disputed = True
     hosts = tuple(sorted(voted_hosts)), tuple(sorted(failed_hosts))
-    key = QueueKey(check.kind, is_disputed, *hosts, len(check.exits), tuple(holder_ids))
+    key = QueueKey(check.kind, is_disputed, *hosts, count_exits(check), tuple(holder_ids))
     if is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased):
         state.verification.delayed_checks.setdefault((is_audit, sample_id), state.time_ms)
     if is_leased or key != check.queue_key:

@@ -4,15 +4,23 @@ from itertools import islice, takewhile
 
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.audits import start_requested_audit
-from rollex.exchange.cell.verification.checks import CHECK_LIMITS_BY_EXIT_COUNT, update_queue
+from rollex.exchange.cell.verification.checks import MAX_EXIT_COUNT, update_queue
+from rollex.exchange.cell.verification.decisions import (
+    MAX_ERROR_COUNT,
+    NoDecision,
+    decide_check,
+    list_voted_hosts,
+)
 from rollex.exchange.cell.verification.outcomes import end_undecided_check, find_unsealed_sample
-from rollex.exchange.cell.verification.state import Check, Verifier, VerifierExit
+from rollex.exchange.cell.verification.state import Check, Verifier, VerifierExit, Vote
+from rollex.protocol.commands import Outcome
 from rollex.protocol.limits import CHECK_LEASE_MS
 from rollex.protocol.records import UndecidedCause
 
 _VERIFIER_TIMEOUT_MS = 5_000
 _REMEMBERED_VERIFIER_COUNT = 1024
-_MAX_EXIT_COUNT = max(CHECK_LIMITS_BY_EXIT_COUNT)
+# One exit of a second host, as in a restart, does not show that the payload is the cause.
+_MIN_HOST_EXIT_COUNT = 2
 
 
 def expire_assignments(state: CellState, limit: int) -> bool:
@@ -51,26 +59,41 @@ def remove_verifier(state: CellState, verifier_id: int, *, has_crashed: bool) ->
         for sample_id in verifier.assignments[is_audit].assigned_at_ms:
             if (check := checks.get(sample_id)) is None:
                 continue
-            if has_crashed:
-                _record_exit(state, verifier_id, verifier, check)
-            _requeue_check(state, is_audit, sample_id, check)
+            if has_crashed and _record_exit(state, verifier_id, verifier, check):
+                _continue_after_exit(state, is_audit, sample_id, check)
+            else:
+                update_queue(state, is_audit, sample_id, check)
 
 
-def _record_exit(state: CellState, verifier_id: int, verifier: Verifier, check: Check) -> None:
-    """A process that times out again had not exited. Those that time out together count once."""
-    if not any(
+def _record_exit(state: CellState, verifier_id: int, verifier: Verifier, check: Check) -> bool:
+    """Return whether the exit counts.
+
+    A process that times out again had not exited. Those that time out together count once.
+    """
+    if any(
         each.verifier_id == verifier_id or verifier.last_seen_ms < each.time_ms
         for each in check.exits
     ):
-        check.exits += (VerifierExit(verifier.host, verifier_id, state.time_ms),)
+        return False
+    check.exits += (VerifierExit(verifier.host, verifier_id, state.time_ms),)
+    return True
 
 
-def _requeue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
+def _continue_after_exit(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
+    """Exits count as a host's abstention, so that one crashing host of several ends no check."""
     sample = find_unsealed_sample(state, sample_id)
-    is_needed = is_audit or check.is_suspected or sample is not None
-    if len(check.exits) <= (_MAX_EXIT_COUNT if is_needed else 1):
+    is_ended = len(check.exits) > 1 and not (is_audit or check.is_suspected or sample is not None)
+    if len(check.exits) > MAX_EXIT_COUNT:
+        if sample is not None and not is_audit:
+            start_requested_audit(state, sample)
+        host = check.exits[-1].host
+        if sum(
+            each.host == host for each in check.exits
+        ) >= _MIN_HOST_EXIT_COUNT and host not in list_voted_hosts(check.votes):
+            check.votes += (Vote(host, Outcome.ERROR),) * MAX_ERROR_COUNT
+            host_count = state.verification.count_voters(is_audit)
+            is_ended |= decide_check(None, check.votes, host_count) is NoDecision.UNDECIDED
+    if is_ended:
+        end_undecided_check(state, is_audit, sample_id, UndecidedCause.VERIFIER_EXITS)
+    else:
         update_queue(state, is_audit, sample_id, check)
-        return
-    if sample is not None and not is_audit:
-        start_requested_audit(state, sample)
-    end_undecided_check(state, is_audit, sample_id, UndecidedCause.VERIFIER_EXITS)
