@@ -363,3 +363,44 @@ def test_payload_that_crashes_two_hosts_does_not_wait_for_the_third(is_audit):
         assert scenario.sample_state is SampleState.ACKNOWLEDGED
         assert crash_with_check(scenario, name, "")
     assert scenario.sample_state is SampleState.REJECTED
+
+
+@pytest.mark.parametrize(
+    ("is_audit", "claim", "wrong_vote"),
+    [(True, 1.0, (FAIL,)), (False, 1.0, (FAIL, 0.0)), (False, None, (PASS, 0.5))],
+    ids=["audit", "overclaim", "unscored"],
+)
+@pytest.mark.parametrize("has_sound_vote", [False, True])
+def test_old_vote_does_not_agree_with_the_next_faulty_host(
+    is_audit, claim, wrong_vote, has_sound_vote
+):
+    scenario = Scenario(is_audit, "abc", claim)
+    scenario.cast_vote(FIRST, *wrong_vote)
+    if has_sound_vote:
+        scenario.take_and_vote(SECOND, PASS)
+    scenario.advance_while_polling(15, "ab" if has_sound_vote else "a")
+    scenario.take_and_vote(THIRD, *wrong_vote)
+    for host in (FIRST, SECOND):
+        assert scenario.sample_state is SampleState.ACKNOWLEDGED
+        scenario.take_and_vote(host, PASS)
+    assert (scenario.sample_state, scenario.reward) == (SampleState.VERIFIED, 1.0)
+    assert scenario.verification.excluded_host == THIRD
+
+
+@each_kind
+def test_slow_hosts_ban_once_the_first_has_repeated_its_vote(is_audit):
+    scenario = Scenario(is_audit)
+    scenario.cast_vote(FIRST, FAIL)
+    for host in (SECOND, FIRST):
+        assert scenario.verification.suspicions and not scenario.state.bans
+        scenario.advance_while_polling(60)
+        scenario.take_and_vote(host, FAIL)
+    assert scenario.state.bans
+
+
+def test_unscored_sample_that_only_waits_in_a_queue_takes_two_votes():
+    scenario = Scenario(False, claim=None)
+    scenario.cast_vote(FIRST, PASS)
+    scenario.advance_while_polling(60)
+    scenario.take_and_vote(SECOND, PASS)
+    assert scenario.sample_state is SampleState.VERIFIED

@@ -6,12 +6,16 @@ tests/unit/exchange/test_decisions.py enumerates its histories.
 from collections.abc import Sequence
 from enum import Enum, auto
 
+from msgspec.structs import replace
+
 from rollex.exchange.cell.verification.state import Vote
 from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.limits import SCORE_TOLERANCE
 
 # A host abstains with this many errors.
 MAX_ERROR_COUNT = 3
+# No host is repaired, and another broken, within this time.
+VOTE_LIFETIME_MS = 5_000
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 
 
@@ -36,7 +40,9 @@ def decide_check(
     results: list[Vote] = []
     is_contested = False
     for vote in votes:
-        if vote.outcome is _PASS or vote.outcome is _FAIL:
+        if vote.is_expired:
+            is_contested = True
+        elif vote.outcome is _PASS or vote.outcome is _FAIL:
             is_first = not is_contested and vote.host != excluded_host
             is_final = is_subjective and is_subjective_score(vote)
             if host_count == 1 or (is_first and (is_final or is_claim_confirmed(claim, vote))):
@@ -52,6 +58,25 @@ def decide_check(
     if voted_count >= host_count or voted_count - len(results) >= 2:
         return NoDecision.UNDECIDED
     return NoDecision.PENDING
+
+
+def expire_votes(votes: tuple[Vote, ...], vote: Vote) -> tuple[Vote, ...]:
+    """Return `votes`, of which the old ones that `vote` would agree with are expired.
+
+    Their hosts may have been repaired before that of `vote` went wrong. A vote that repeats an
+    expired one expires no other: its host gave that result both before and after them.
+    """
+    if vote.outcome is not _PASS and vote.outcome is not _FAIL:
+        return votes
+    if any(each.host == vote.host and are_equal_results(each, vote) for each in votes):
+        return votes
+    cutoff_ms = vote.time_ms - VOTE_LIFETIME_MS
+    return tuple(
+        replace(each, is_expired=True)
+        if each.time_ms < cutoff_ms and are_equal_results(each, vote)
+        else each
+        for each in votes
+    )
 
 
 def is_claim_confirmed(claim: float | None, vote: Vote) -> bool:
@@ -72,7 +97,7 @@ def are_equal_results(first: Vote, second: Vote) -> bool:
 
 def list_voted_hosts(votes: Sequence[Vote]) -> list[str]:
     """Return the hosts that have given a result or abstained."""
-    hosts = [vote.host for vote in votes if vote.outcome is not _ERROR]
+    hosts = [vote.host for vote in votes if vote.outcome is not _ERROR and not vote.is_expired]
     if len(hosts) < len(votes):
         failed = [vote.host for vote in votes if vote.outcome is _ERROR]
         hosts += (host for host in dict.fromkeys(failed) if failed.count(host) >= MAX_ERROR_COUNT)

@@ -28,6 +28,9 @@ class Vote(Struct, frozen=True, array_like=True, gc=False):
     certainty: Certainty = Certainty.REPRODUCIBLE
     detail: str = ""
     encoded_components: bytes = b""
+    time_ms: int = 0
+    # It still contests the claim, but agrees with no other vote. Its host may vote again.
+    is_expired: bool = False
 
 
 class VerifierExit(Struct, frozen=True, array_like=True, gc=False):

@@ -65,7 +65,9 @@ def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote
     results = [
         vote
         for vote in votes
-        if vote.outcome in (Outcome.PASS, Outcome.FAIL) and vote.certainty is Certainty.REPRODUCIBLE
+        if vote.outcome in (Outcome.PASS, Outcome.FAIL)
+        and vote.certainty is Certainty.REPRODUCIBLE
+        and not vote.is_expired
     ]
     if all(are_equal_results(vote, results[0]) for vote in results):
         return

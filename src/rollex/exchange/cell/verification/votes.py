@@ -20,7 +20,10 @@ from rollex.exchange.cell.verification.checks import (
 )
 from rollex.exchange.cell.verification.decisions import (
     NoDecision,
+    are_equal_results,
     decide_check,
+    expire_votes,
+    is_claim_confirmed,
     is_subjective_score,
     list_voted_hosts,
 )
@@ -200,9 +203,24 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
             verdict.certainty,
             verdict.detail,
             verdict.encoded_components,
+            state.time_ms,
         )
+        if check.votes and not _is_routine_vote(state, sample_id, check, vote):
+            check.votes = expire_votes(check.votes, vote)
         check.votes += (vote,)
     _apply_votes(state, is_audit, sample_id, check, command.audit_limit)
+
+
+def _is_routine_vote(state: CellState, sample_id: int, check: Check, vote: Vote) -> bool:
+    """Return whether `vote` confirms an undisputed result, and has waited only in a queue.
+
+    A backlog must not give every unscored sample a third vote.
+    """
+    return (
+        not (check.is_suspected or state.verification.skipped_rescores.get(sample_id))
+        and (check.claim is None or is_claim_confirmed(check.claim, vote))
+        and all(each.outcome is _ERROR or are_equal_results(each, vote) for each in check.votes)
+    )
 
 
 def _apply_votes(
