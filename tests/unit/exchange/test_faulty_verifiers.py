@@ -404,3 +404,24 @@ def test_unscored_sample_that_only_waits_in_a_queue_takes_two_votes():
     scenario.advance_while_polling(60)
     scenario.take_and_vote(SECOND, PASS)
     assert scenario.sample_state is SampleState.VERIFIED
+
+
+@each_kind
+def test_standby_replaces_a_hung_host_that_has_timed_out_and_asks_for_no_check(is_audit):
+    scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    scenario.advance_while_polling(6, SECOND)
+    scenario.take_and_vote(SECOND, PASS)
+    scenario.advance_while_polling(5)
+    sample = scenario.submit_sample()
+    assert scenario.take_samples(SECOND) == [sample]
+
+
+@each_kind
+def test_standby_does_not_replace_an_idle_host(is_audit):
+    scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    scenario.cast_vote(FIRST, PASS)
+    for _ in range(10):
+        scenario.advance_while_polling(1, SECOND)
+        assert not scenario.take_samples(FIRST)
+    scenario.submit_sample()
+    assert not scenario.take_samples(SECOND)

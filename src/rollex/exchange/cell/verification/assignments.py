@@ -47,6 +47,8 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
         sequence = verification.ended_verifier_sequences.pop(verifier_id, -1)
         verifier = Verifier(command.host, command.audit_capacity, 0, sequence, pools=command.pools)
         verification.verifiers[verifier_id] = verifier
+        for assignments in verifier.assignments:
+            assignments.last_progress_ms = state.time_ms
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
         verifier.sequence, verifier.audit_capacity = command.sequence, command.audit_capacity
@@ -91,7 +93,7 @@ def _renew_leases(
 
 def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: int) -> None:
     assignments = state.verification.verifiers[verifier_id].assignments[is_audit]
-    if not assignments.assigned_at_ms:
+    if count and not assignments.assigned_at_ms:
         assignments.last_progress_ms = state.time_ms
     assignments.last_ids = []
     for key in _sort_queues(state, is_audit):
@@ -181,9 +183,12 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
         return -math.inf
 
     def is_stalled(each: Verifier) -> bool:
+        """One that holds no check and asks for none has its slots filled by calls that hang."""
         assignments = each.assignments[is_audit]
-        has_expired_lease = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
-        return has_expired_lease and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS
+        is_working = 0 < len(assignments.renewed_at_ms) == len(assignments.assigned_at_ms)
+        is_asking = each is verifier and not assignments.assigned_at_ms
+        is_recent = state.time_ms - assignments.last_progress_ms <= CHECK_LEASE_MS
+        return not (is_working or is_asking or is_recent)
 
     needs_standby = all(
         voters[each.host].is_standby or each.assignments[is_audit].is_failing or is_stalled(each)
