@@ -38,7 +38,8 @@ def test_blocked_rescore_holds_only_its_own_sample(hosts, claim, votes):
     scenario.advance_while_polling(2 * TIMEOUT_S, hosts[:-1])
     assert scenario.sample_state is SampleState.ACKNOWLEDGED
     scenario.take_and_vote(hosts[-1], PASS)
-    is_decided = votes[0][0] is PASS
+    if is_decided := votes[0][0] is PASS:
+        scenario.take_and_vote(hosts[-2], PASS)
     assert scenario.sample_state is (SampleState.VERIFIED if is_decided else SampleState.REJECTED)
     assert not scenario.verification.skipped_rescores
 

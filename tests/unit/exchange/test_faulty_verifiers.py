@@ -66,6 +66,8 @@ def test_no_restart_process_or_absence_lets_a_host_confirm_its_own_vote(is_audit
         scenario.cast_vote(name, FAIL)
     assert not scenario.state.bans and scenario.status.blocked_check_count == 1
     scenario.take_and_vote("b1", FAIL)
+    assert not scenario.state.bans
+    scenario.take_and_vote("a2", FAIL)
     assert scenario.state.bans
 
 

@@ -134,6 +134,8 @@ def test_rescore_at_which_every_verifier_exits_ends_after_its_sample(event, earl
 
 def test_check_at_which_every_verifier_exits_ends_without_a_ban(scenario):
     assert crash_verifiers(scenario, 50) == 4
+    assert scenario.sample_state is SampleState.ACKNOWLEDGED
+    assert crash_verifiers(scenario, 50, SECOND) == 2
     assert scenario.sample_state is SampleState.REJECTED and not scenario.state.bans
 
 
@@ -202,7 +204,8 @@ def test_second_vote_on_a_rescore_bans_after_its_page_is_archived():
     scenario.archive_pages()
     assert scenario.state.samples.get(scenario.sample.sample_id) is None
 
-    scenario.take_and_vote(SECOND, Outcome.FAIL)
+    for host in (SECOND, FIRST):
+        scenario.take_and_vote(host, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 
 
@@ -252,6 +255,7 @@ def test_restored_run_decides_a_suspected_check(is_audit, outcome):
         scenario.take_and_vote(THIRD, outcome)
         assert not scenario.verification.suspicions and scenario.worker.trust == scenario.trust
         return
+    scenario.take_and_vote(FIRST, outcome)
     [ban] = scenario.state.bans
     assert ban.evidence.earlier_run_id == run_id
     assert ban.evidence.route or not is_audit

@@ -183,15 +183,21 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
         return -math.inf
 
     def is_stalled(each: Verifier) -> bool:
+        assignments = each.assignments[is_audit]
+        has_expired_lease = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
+        return has_expired_lease and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS
+
+    def is_working(each: Verifier) -> bool:
         """One that holds no check and asks for none has its slots filled by calls that hang."""
         assignments = each.assignments[is_audit]
-        is_working = 0 < len(assignments.renewed_at_ms) == len(assignments.assigned_at_ms)
-        is_asking = each is verifier and not assignments.assigned_at_ms
-        is_recent = state.time_ms - assignments.last_progress_ms <= CHECK_LEASE_MS
-        return not (is_working or is_asking or is_recent)
+        if assignments.assigned_at_ms:
+            return not is_stalled(each)
+        return state.time_ms - assignments.last_progress_ms <= CHECK_LEASE_MS
 
     needs_standby = all(
-        voters[each.host].is_standby or each.assignments[is_audit].is_failing or is_stalled(each)
+        voters[each.host].is_standby
+        or each.assignments[is_audit].is_failing
+        or not is_working(each)
         for each in candidates.values()
     )
 

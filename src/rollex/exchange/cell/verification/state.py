@@ -110,7 +110,7 @@ class Assignments(Struct):
     renewed_at_ms: dict[int, int] = {}
     # The assignment that a repeat of `Verifier.sequence` gets again.
     last_ids: list[int] = []
-    # When it last renewed one, reported one other than as an error, or asked for one while it had none.
+    # When it last renewed one, reported a result, or asked for one while it had none.
     last_progress_ms: int = 0
     # Whether the last one that it reported was an error.
     is_failing: bool = False
