@@ -372,7 +372,8 @@ def check_verification(state, acknowledged):
     assert all(key in verification.get_checks(flag) for flag, key in verification.delayed_checks)
     assert verification.excluded_host in (None, *verification.voters)
 
-    blockers = {*verification.audits, *verification.hold_deadlines, *verification.volunteer_checks}
+    blockers = {key for key, check in verification.audits.items() if not check.is_optional}
+    blockers |= {*verification.hold_deadlines, *verification.volunteer_checks}
     assert set(verification.repeated_digests) <= set(verification.volunteer_checks)
     assert set(verification.checkable_ids) <= set(verification.hold_deadlines)
     assert set(verification.hold_deadlines) == set(verification.hold_risks)

@@ -217,7 +217,8 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
 
 
 def _may_vote(state: CellState, host: str, key: QueueKey) -> bool:
-    if host == state.verification.excluded_host and not key.voted_hosts:
+    is_repeat = key.kind is AuditKind.REPEAT and not key.is_disputed
+    if host == state.verification.excluded_host and (is_repeat or not key.voted_hosts):
         return False
     return host not in key.voted_hosts
 

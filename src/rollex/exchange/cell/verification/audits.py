@@ -2,7 +2,7 @@
 
 A sample is verified once it is rescored and no check is pending for it or for a sample that its
 worker had acknowledged before it. The second condition stops a burst of forgeries at the first
-one that is drawn. It ignores the rescores in `skipped_rescores`.
+one that is drawn. It ignores optional checks, and the rescores in `skipped_rescores`.
 """
 
 import sys
@@ -198,7 +198,9 @@ def advance_workers(state: CellState, workers: Iterable[Worker]) -> None:
             continue
         unverified_ids, released_count = worker.unverified_ids, 0
         for sample_id in unverified_ids:
-            if sample_id in audits or sample_id in holds or sample_id in volunteer_checks:
+            if sample_id in holds or sample_id in volunteer_checks:
+                break
+            if sample_id in audits and not audits[sample_id].is_optional:
                 break
             sample = get_sample(sample_id)
             if sample is not None and sample.state is ACKNOWLEDGED:
@@ -230,8 +232,11 @@ def start_spare_audits(state: CellState, count: int) -> None:
 
 def _queue_deferred_rescores(state: CellState, worker: Worker) -> None:
     """Queue them in order, up to the first sample whose re-execution is pending."""
+    audits = state.verification.audits
     sample_ids = list(
-        takewhile(lambda key: key not in state.verification.audits, worker.deferred_rescore_ids)
+        takewhile(
+            lambda key: key not in audits or audits[key].is_optional, worker.deferred_rescore_ids
+        )
     )
     del worker.deferred_rescore_ids[: len(sample_ids)]
     for sample_id in sample_ids:

@@ -10,10 +10,13 @@ from rollex.exchange.cell.verification.assignments import iterate_blocked_queues
 from rollex.exchange.cell.verification.audits import advance_workers
 from rollex.exchange.cell.verification.delays import iterate_long_check_ids
 from rollex.exchange.cell.verification.outcomes import end_undecided_check
+from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.records import UndecidedCause
 
 # Longer than the restart of a host.
 BLOCKED_AUDIT_TIMEOUT_MS = 20_000
+# Longer than a standby's first download of a large model.
+REPEAT_TIMEOUT_MS = 600_000
 # The others end in the next scans.
 _MAX_ENDED_AUDITS = 64
 
@@ -21,8 +24,26 @@ _MAX_ENDED_AUDITS = 64
 def release_blocked_workers(state: CellState) -> None:
     """Call before `update_delays`, whose interval this shares."""
     if state.time_ms >= state.verification.next_delay_scan_ms:
+        _end_repeats(state)
         _skip_rescores(state)
         _end_audits(state)
+
+
+def _end_repeats(state: CellState) -> None:
+    """A repeat pins its payload and its weights, so it does not wait for an offline host."""
+    cutoff_ms = state.time_ms - REPEAT_TIMEOUT_MS
+    for is_audit in (False, True):
+        checks = state.verification.get_checks(is_audit)
+        blocked_keys = {key for key, _ in iterate_blocked_queues(state, is_audit)}
+        ended_ids = [
+            sample_id
+            for key, queue in state.verification.queues[is_audit].items()
+            if key.kind is AuditKind.REPEAT
+            for sample_id, queued_at_ms in queue.items()
+            if (key in blocked_keys or queued_at_ms < cutoff_ms) and checks[sample_id].is_optional
+        ]
+        for sample_id in ended_ids:
+            end_undecided_check(state, is_audit, sample_id, UndecidedCause.DEADLINE)
 
 
 def _skip_rescores(state: CellState) -> None:

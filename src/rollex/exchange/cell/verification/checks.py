@@ -70,7 +70,8 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
             is_disputed = True
     hosts = tuple(sorted(voted_hosts)), tuple(sorted(failed_hosts))
     key = QueueKey(check.kind, is_disputed, *hosts, count_exits(check), tuple(holder_ids))
-    if is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased):
+    is_delayed = is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased)
+    if is_delayed and not check.is_optional:
         state.verification.delayed_checks.setdefault((is_audit, sample_id), state.time_ms)
     if is_leased or key != check.queue_key:
         _dequeue_check(state, is_audit, sample_id, check)
@@ -117,14 +118,14 @@ def is_check_assigned(state: CellState, is_audit: bool, sample_id: int) -> bool:
 
 
 def list_lasting_checks(state: CellState) -> list[tuple[bool, Check, Sample]]:
-    """Return the audits and the suspected rescores, each with `is_audit` and its sample."""
+    """Return the required audits and suspected rescores, each with `is_audit` and its sample."""
     verification = state.verification
     suspected = (check for check in verification.rescores.values() if check.is_suspected)
     return [
         (is_audit, check, check.sample)
         for is_audit, checks in ((True, verification.audits.values()), (False, suspected))
         for check in checks
-        if check.sample is not None
+        if check.sample is not None and not check.is_optional
     ]
 
 

@@ -9,7 +9,7 @@ from enum import Enum, auto
 from msgspec.structs import replace
 
 from rollex.exchange.cell.verification.state import Vote
-from rollex.protocol.commands import Certainty, Outcome
+from rollex.protocol.commands import Certainty, Outcome, Verdict
 from rollex.protocol.limits import SCORE_TOLERANCE
 
 # A host abstains with this many errors.
@@ -58,6 +58,21 @@ def decide_check(
     if voted_count >= host_count or voted_count - len(results) >= 2:
         return NoDecision.UNDECIDED
     return NoDecision.PENDING
+
+
+def create_vote(host: str, verdict: Verdict, time_ms: int) -> Vote:
+    """An audit's result is always reproducible, so a host cannot avoid being outvoted on it."""
+    if verdict.is_audit:
+        return Vote(host, verdict.outcome, detail=verdict.detail, time_ms=time_ms)
+    return Vote(
+        host,
+        verdict.outcome,
+        verdict.reward,
+        verdict.certainty,
+        verdict.detail,
+        verdict.encoded_components,
+        time_ms,
+    )
 
 
 def expire_votes(votes: tuple[Vote, ...], vote: Vote) -> tuple[Vote, ...]:

@@ -147,7 +147,7 @@ def _update_delayed_workers(state: CellState) -> None:
     for verifier in verification.verifiers.values():
         long_ids = _iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms)
         for sample_id in islice(long_ids, max(0, _MAX_LONG_CHECKS - len(worker_ids))):
-            if (check := verification.audits.get(sample_id)) is not None:
+            if (check := verification.audits.get(sample_id)) is not None and not check.is_optional:
                 worker_ids[check.worker_id] = None
     held_ids = [key for worker_id in worker_ids for key in state.workers[worker_id].unverified_ids]
     group_ids = {

@@ -102,7 +102,11 @@ def end_undecided_check(
     docs/reference/threat-model.md).
     """
     checks = state.verification.get_checks(is_audit)
-    check = checks[sample_id]
+    if (check := checks[sample_id]).is_optional:
+        if len(check.votes) > 1:
+            record_disagreements(state, check.votes, None)
+        remove_check(state, is_audit, sample_id)
+        return
     worker, checked = state.workers[check.worker_id], get_check_sample(state, sample_id, check)
     record_disagreements(state, check.votes, None)
     # The check stays until the end, so that none of the samples behind it is released meanwhile.

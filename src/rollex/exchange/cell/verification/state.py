@@ -17,6 +17,8 @@ class AuditKind(IntEnum):
     SUSPICION = 1
     PROBATION = 2
     SPARE = 3
+    # A second host's vote on a rescore or an audit that one vote has passed.
+    REPEAT = 4
 
 
 class Vote(Struct, frozen=True, array_like=True, gc=False):
@@ -81,6 +83,11 @@ class Check(Struct, array_like=True, gc=False):
     accuser: str | None = None
     # The run ID that the worker signed, if a restore has since changed it.
     earlier_run_id: bytes | None = None
+
+    @property
+    def is_optional(self) -> bool:
+        """Whether it only tests a host. It then holds no sample, and its end changes none."""
+        return self.kind is AuditKind.REPEAT and not self.is_suspected
 
 
 class CheckId(NamedTuple):

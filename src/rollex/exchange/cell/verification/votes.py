@@ -21,6 +21,7 @@ from rollex.exchange.cell.verification.checks import (
 from rollex.exchange.cell.verification.decisions import (
     NoDecision,
     are_equal_results,
+    create_vote,
     decide_check,
     expire_votes,
     is_claim_confirmed,
@@ -28,6 +29,7 @@ from rollex.exchange.cell.verification.decisions import (
     list_voted_hosts,
 )
 from rollex.exchange.cell.verification.delays import record_audit_latency
+from rollex.exchange.cell.verification.repeats import start_repeats
 from rollex.exchange.cell.verification.state import Assignments, AuditKind, Check, Vote, Voter
 from rollex.exchange.cell.verification.timeouts import remove_verifier
 from rollex.exchange.cell.verification.voters import (
@@ -102,7 +104,9 @@ def restart_votes(state: CellState) -> None:
     """A vote from before a host's repair must not decide later, as under a smaller quorum."""
     for is_audit in (False, True):
         for sample_id, check in list(state.verification.get_checks(is_audit).items()):
-            if check.votes:
+            if check.is_optional:
+                remove_check(state, is_audit, sample_id)
+            elif check.votes:
                 check.votes = ()
                 _continue_check(state, is_audit, sample_id, check)
 
@@ -131,27 +135,38 @@ def _apply_rescores(
             passed.append((sample_id, check, verdict))
         else:
             # First, since this vote may depend on them.
-            outcomes.pass_rescores(state, passed)
+            _pass_rescores(state, command.host, passed)
             passed.clear()
             _apply_verdict(state, command, verdict)
-    outcomes.pass_rescores(state, passed)
+    _pass_rescores(state, command.host, passed)
+
+
+def _pass_rescores(
+    state: CellState, host: str, passed: list[tuple[int, Check, Verdict | Vote]]
+) -> None:
+    if passed:
+        start_repeats(state, False, host, passed)
+        outcomes.pass_rescores(state, passed)
 
 
 def _apply_audits(
     state: CellState, command: ReportVerdicts, assignments: Assignments, verdicts: list[Verdict]
 ) -> None:
     checks, workers = state.verification.audits, []
+    passed: list[tuple[int, Check, Verdict]] = []
     may_confirm = command.host != state.verification.excluded_host
     times_ms = {each.sample_id: assignments.assigned_at_ms.get(each.sample_id) for each in verdicts}
     for verdict in _end_assignments(state, assignments, verdicts):
         sample_id = verdict.sample_id
         if (check := checks.get(sample_id)) is not None and verdict.outcome is _PASS:
-            if check.kind is not _SPARE and (assigned_at_ms := times_ms[sample_id]) is not None:
+            if check.kind < _SPARE and (assigned_at_ms := times_ms[sample_id]) is not None:
                 record_audit_latency(state, state.time_ms - assigned_at_ms)
             if may_confirm and not (check.votes or check.is_suspected):
                 workers.append(outcomes.pass_audit(state, sample_id, check))
+                passed.append((sample_id, check, verdict))
                 continue
         _apply_verdict(state, command, verdict)
+    start_repeats(state, True, command.host, passed)
     advance_workers(state, workers)
 
 
@@ -192,19 +207,10 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
     sample_id, is_audit = verdict.sample_id, verdict.is_audit
     if verdict.outcome is _FAIL and outcomes.can_ban(state, check.worker_id, sample_id):
         suspect_worker(state, is_audit, get_check_sample(state, sample_id, check), check)
-    elif verdict.outcome is _ERROR and not is_audit:
+    elif verdict.outcome is _ERROR and not (is_audit or check.is_optional):
         increment_count(state.totals.score_status_counts, "error")
     if command.host not in list_voted_hosts(check.votes):
-        reward = 0.0 if is_audit else verdict.reward
-        vote = Vote(
-            command.host,
-            verdict.outcome,
-            reward,
-            verdict.certainty,
-            verdict.detail,
-            verdict.encoded_components,
-            state.time_ms,
-        )
+        vote = create_vote(command.host, verdict, state.time_ms)
         if check.votes and not _is_routine_vote(state, sample_id, check, vote):
             check.votes = expire_votes(check.votes, vote)
         check.votes += (vote,)
@@ -227,7 +233,7 @@ def _apply_votes(
     state: CellState, is_audit: bool, sample_id: int, check: Check, audit_limit: int | None
 ) -> None:
     verification = state.verification
-    claim = None if check.is_suspected else check.claim
+    claim = None if check.is_suspected or check.is_optional else check.claim
     is_subjective = False
     if subjective_count := sum(map(is_subjective_score, check.votes)):
         key = build_scorer_key(list_set_stops(state), get_check_sample(state, sample_id, check))
@@ -242,17 +248,33 @@ def _apply_votes(
         record_disagreements(state, check.votes, decision)
         if decision.outcome is _FAIL:
             _fail_check(state, is_audit, sample_id, check, decision.detail, audit_limit)
-        elif is_audit:
-            advance_workers(state, [outcomes.pass_audit(state, sample_id, check)])
+        elif check.is_optional:
+            remove_check(state, is_audit, sample_id)
         else:
-            remove_check(state, False, sample_id)
-            outcomes.pass_rescores(state, [(sample_id, check, decision)])
+            _pass_check(state, is_audit, sample_id, check, decision)
     else:
         _continue_check(state, is_audit, sample_id, check)
 
 
+def _pass_check(
+    state: CellState, is_audit: bool, sample_id: int, check: Check, decision: Vote
+) -> None:
+    passed: list[tuple[int, Check, Verdict | Vote]] = [(sample_id, check, decision)]
+    if is_audit:
+        worker = outcomes.pass_audit(state, sample_id, check)
+    else:
+        remove_check(state, False, sample_id)
+    if sum(are_equal_results(vote, decision) for vote in check.votes) == 1:
+        start_repeats(state, is_audit, decision.host, passed)
+    if is_audit:
+        advance_workers(state, [worker])
+    else:
+        outcomes.pass_rescores(state, passed)
+
+
 def _continue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
-    if is_audit or check.is_suspected or outcomes.find_unsealed_sample(state, sample_id):
+    is_lasting = is_audit or check.is_suspected or check.is_optional
+    if is_lasting or outcomes.find_unsealed_sample(state, sample_id):
         update_queue(state, is_audit, sample_id, check)
     elif not is_check_assigned(state, is_audit, sample_id):
         remove_check(state, is_audit, sample_id)

@@ -1,0 +1,128 @@
+"""A second host repeats a secret share of passes, so that a lenient host is outvoted."""
+
+from statistics import mean
+
+import pytest
+
+from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.cell.verification import repeats
+from rollex.exchange.cell.verification.blocked import REPEAT_TIMEOUT_MS
+from rollex.protocol.commands import Certainty, ClearVoter, EndRun, Outcome
+from rollex.protocol.samples import SampleState
+from tests.support.exchange import check_invariants
+from tests.support.known_issues import mark_known_issue
+from tests.support.voters import FIRST, SECOND, THIRD, Scenario
+
+PASS, FAIL, DOUBTFUL, ERROR = Outcome
+each_kind = pytest.mark.parametrize("is_audit", [False, True], ids=["rescore", "audit"])
+
+
+def count_passed_forgeries(is_audit, secret, reward=1.0, **fields):
+    """Return how many are trained on while the first host passes all, and the others fail them."""
+    scenario = Scenario(is_audit, "abc", standby_hosts="bc", secret=secret)
+    trained_count = 0
+    while True:
+        scenario.cast_vote(FIRST, PASS, reward, **fields)
+        for host in (SECOND, THIRD):
+            if samples := scenario.take_samples(host):
+                scenario.cast_votes(host, samples, is_audit, FAIL)
+        if scenario.state.bans:
+            assert scenario.verification.excluded_host == FIRST
+            return trained_count
+        assert trained_count < 20 / repeats.REPEAT_RATES[is_audit]
+        trained_count += len(scenario.consume())
+        scenario.publish()
+        scenario.sample = scenario.submit_sample()
+
+
+@pytest.fixture
+def repeated(request, monkeypatch):
+    """A scenario whose sample the first host has passed, and whose repeat is queued."""
+    scenario = Scenario(request.param, "abc", standby_hosts="bc")
+    monkeypatch.setattr(repeats, "REPEAT_RATES", (1.0, 1.0))
+    scenario.cast_vote(FIRST, PASS)
+    assert scenario.verification.get_checks(request.param)
+    return scenario
+
+
+each_repeat = pytest.mark.parametrize("repeated", [False, True], indirect=True)
+
+
+@each_kind
+def test_lenient_host_is_outvoted_after_the_expected_number_of_forgeries(is_audit):
+    counts = [count_passed_forgeries(is_audit, str(index)) for index in range(12)]
+    assert mean(counts) < 2 / repeats.REPEAT_RATES[is_audit]
+    assert len(set(counts)) > 6
+
+
+def test_lenient_host_gains_nothing_by_the_form_of_its_vote():
+    count_passed_forgeries(False, "secret", reward=1.0 + 1e-9)
+    count_passed_forgeries(True, "secret", certainty=Certainty.VARIABLE)
+
+
+@each_kind
+@mark_known_issue("a lenient host that passes its self-test confirms forgeries until a repeat")
+def test_lenient_host_gets_no_forgery_trained_on(is_audit):
+    assert not any(count_passed_forgeries(is_audit, str(index)) for index in range(3))
+
+
+@each_repeat
+@pytest.mark.parametrize("outcome", [PASS, DOUBTFUL, None])
+def test_repeat_without_a_vote_for_a_ban_delays_and_costs_nothing(repeated, outcome):
+    assert repeated.sample_state is SampleState.VERIFIED
+    if outcome is None:
+        repeated.advance_while_polling(REPEAT_TIMEOUT_MS // 1000 + 1)
+    for host in {PASS: "b", DOUBTFUL: "bc", None: ""}[outcome]:
+        repeated.take_and_vote(host, outcome)
+    verification = repeated.verification
+    assert not (verification.get_checks(repeated.is_audit) or verification.delayed_worker_ids)
+    assert repeated.sample_state is SampleState.VERIFIED
+    assert repeated.worker.trust == repeated.trust and not verification.undecided_checks
+    assert repeated.worker.passed_audit_count == repeated.is_audit
+
+
+@each_repeat
+def test_repeat_bans_after_its_sample_is_trained_on(repeated):
+    assert repeated.consume()
+    repeated.publish(20)
+    repeated.advance_while_polling(1)
+    for host in (SECOND, THIRD):
+        repeated.take_and_vote(host, FAIL)
+    assert repeated.state.bans[0].evidence.sample.signature
+    assert repeated.verification.excluded_host == FIRST
+
+
+@each_repeat
+def test_strict_standby_is_outvoted_and_gets_no_further_repeat(repeated):
+    repeated.take_and_vote(SECOND, FAIL)
+    assert repeated.sample_state is SampleState.ACKNOWLEDGED
+    repeated.take_and_vote(THIRD, PASS)
+    assert repeated.sample_state is SampleState.VERIFIED
+    assert repeated.verification.excluded_host == SECOND
+    repeated.sample = repeated.submit_sample()
+    repeated.cast_vote(FIRST, PASS)
+    repeated.advance_while_polling(4)
+    assert not repeated.take_samples(SECOND)
+
+
+@each_repeat
+@pytest.mark.parametrize("event", ["outage", "clear", "backup", "end"])
+def test_repeat_is_dropped_at_no_cost(repeated, event):
+    if event == "outage":
+        repeated.advance_while_polling(7, FIRST)
+    elif event == "backup":
+        reduce_to_backup(repeated.exchange.state)
+    else:
+        repeated.apply(ClearVoter(SECOND) if event == "clear" else EndRun(bytes(16), None))
+    check_invariants(repeated.state)
+    assert not (repeated.verification.audits or repeated.verification.rescores)
+    assert repeated.worker.trust == repeated.trust
+    assert not any(voter.unconfirmed_count for voter in repeated.status.voters)
+
+
+@each_repeat
+def test_repeats_for_slow_hosts_are_bounded(repeated, monkeypatch):
+    monkeypatch.setattr(repeats, "_MAX_QUEUED_COUNTS", (4, 4))
+    for _ in range(10):
+        repeated.cast_votes(FIRST, [repeated.submit_sample()], repeated.is_audit)
+    assert len(repeated.verification.get_checks(repeated.is_audit)) == 4
