@@ -105,6 +105,13 @@ class ScoreCases(Request):
     completions: list[str]
 
 
+class GenerateProbe(Request):
+    """Gives one reply: the result of `generate_probe`."""
+
+    weights: WeightsReference
+    job: Job
+
+
 class VerifyPayloads(Request):
     weights: WeightsReference
     jobs: list[Job]
@@ -128,6 +135,7 @@ AnyRequest = (
     | ContinueEpisode
     | ScorePayloads
     | ScoreCases
+    | GenerateProbe
     | VerifyPayloads
     | CheckSegment
 )

@@ -18,6 +18,7 @@ from rollex.execution import calls
 from rollex.execution.engine import Engine, load_job_environment
 from rollex.execution.episodes import check_tools
 from rollex.execution.interface import Failure, build_failure
+from rollex.execution.probes import generate_probe
 from rollex.policies import load_policy
 from rollex.policies.interface import StepwisePolicy, ThreadedPolicy, can_switch_versions
 from rollex.protocol.errors import RollexError, UnavailableError
@@ -45,7 +46,12 @@ class _Server:
                     yield load_job_environment(encoded_environment).runs_code
                 except RollexError as error:
                     yield build_failure(error)
-            case calls.DecodeSteps() | calls.CheckSegment() | calls.VerifyPayloads():
+            case (
+                calls.DecodeSteps()
+                | calls.GenerateProbe()
+                | calls.CheckSegment()
+                | calls.VerifyPayloads()
+            ):
                 yield from self._answer_with_weights(request)
             case calls.ReportScores(jobs, payloads):
                 for job, payload in zip(jobs, payloads, strict=True):
@@ -63,7 +69,11 @@ class _Server:
                 yield from map(engine.score_case, jobs, completions)
 
     def _answer_with_weights(
-        self, request: calls.DecodeSteps | calls.CheckSegment | calls.VerifyPayloads
+        self,
+        request: calls.DecodeSteps
+        | calls.GenerateProbe
+        | calls.CheckSegment
+        | calls.VerifyPayloads,
     ) -> Sequence[object]:
         try:
             weights = self._open_weights(request.weights)
@@ -77,6 +87,9 @@ class _Server:
             # An unfinished replay, as of a prefix, holds its attention cache.
             self._check_segment = None
             return self._engine.verify_payloads(weights, request.jobs, request.payloads)
+        if isinstance(request, calls.GenerateProbe):
+            self._check_segment = None
+            return [generate_probe(self._engine.policy, weights, request.job)]
         if isinstance(request, calls.DecodeSteps):
             changes = request.kept_ids, request.added, request.limits
             return [self._engine.decode_steps(weights, *changes)]

@@ -6,6 +6,7 @@ from itertools import groupby
 from rollex.environments.interface import Environment, Score
 from rollex.execution.engine import Engine
 from rollex.execution.interface import Failure, Job, Output, UseVersion, build_weights_failure
+from rollex.execution.probes import generate_probe
 from rollex.execution.progress import DecodeProgress
 from rollex.execution.replay import replay_segments
 from rollex.policies.interface import Comparison, Policy
@@ -82,6 +83,9 @@ class InlineRunner:
         self, jobs: Sequence[Job], completions: Sequence[str]
     ) -> Sequence[Score | Failure]:
         return list(map(self._engine.score_case, jobs, completions))
+
+    async def generate_probe(self, weights: Weights, job: Job) -> bytes | Failure:
+        return generate_probe(self._engine.policy, weights, job)
 
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]

@@ -56,6 +56,13 @@ class Failure(Struct, frozen=True, tag=True):
     lacks_weights: bool = False
     # A machine with more memory may succeed.
     exceeds_memory: bool = False
+    has_timed_out: bool = False
+    # The timeout was shorter than the one that the plug-in is promised.
+    is_provisional: bool = False
+
+
+class ScorePendingError(Exception):
+    """A job has exceeded its provisional timeout, and waits for the full one. Repeat it later."""
 
 
 class Output(Struct, frozen=True, tag=True, gc=False):
@@ -133,12 +140,16 @@ class Runner(BaseRunner, Protocol):
 
     async def score_payloads(
         self, jobs: Sequence[Job], payloads: Sequence[bytes]
-    ) -> Sequence[Score | Failure]: ...
+    ) -> Sequence[Score | Failure]:
+        """The repeat of a job whose failure was provisional may raise `ScorePendingError`."""
 
     async def score_cases(
         self, jobs: Sequence[Job], completions: Sequence[str]
     ) -> Sequence[Score | Failure]:
         """Score texts that no policy generated, for a self-test."""
+
+    async def generate_probe(self, weights: Weights, job: Job) -> bytes | Failure:
+        """Generate a payload as a worker does, for a self-test. `job.sampling` must be set."""
 
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]

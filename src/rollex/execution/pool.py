@@ -13,11 +13,12 @@ from msgspec.structs import replace
 
 from rollex.environments.interface import Score
 from rollex.execution import calls
-from rollex.execution.interface import Failure, Job, UseVersion
+from rollex.execution.interface import Failure, Job, ScorePendingError, UseVersion
 from rollex.execution.process import (
     STARTUP_TIMEOUT_S,
     ChildError,
     ChildProcess,
+    ChildTimeoutError,
     FingerprintChangedError,
 )
 from rollex.execution.replay import replay_segments
@@ -35,6 +36,8 @@ _RequestBuilder = Callable[[slice], calls.Request]
 
 _score_decoder = msgspec.msgpack.Decoder(calls.Reply[Score])
 _comparison_decoder = msgspec.msgpack.Decoder(calls.Reply[Comparison])
+
+_MAX_REMEMBERED_TIMEOUTS = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -168,6 +171,8 @@ class ProcessRunner:
         self._runs_code_by_environment = {b"": self.runs_code}
         self._probe = ChildProcess(replace(pool.setup, engine=None), options.thread_count)
         self._probe_task: asyncio.Task[None] | None = None
+        # By sample ID, the longest timeout that each job has exceeded.
+        self._exceeded_timeouts_s: dict[int, float] = {}
 
     @classmethod
     async def start(
@@ -192,15 +197,25 @@ class ProcessRunner:
     ) -> Sequence[Score | Failure]:
         """Time out a job at twice the longest successful call, so that a hang costs little.
 
-        The probe, a process outside the slots, repeats it with the full timeout. If the job was
-        only slow, that raises the timeout for its retry: journal/hung-scorers.md.
+        That failure is provisional until the job has also exceeded the full timeout in the probe, a
+        process outside the slots. If it was only slow, the probe raises the timeout for its retry:
+        journal/hung-scorers.md.
         """
+        full_timeout_s = self._options.score_timeout_s
         async with self._pool.reserve_child() as child:
             timeout_s = await self._select_rescore_timeout(child, jobs)
+            for job, payload in zip(jobs, payloads, strict=True):
+                exceeded_s = self._exceeded_timeouts_s.get(job.sample_id, 0.0)
+                if timeout_s <= exceeded_s < full_timeout_s:
+                    self._start_probe(job, payload)
+                    raise ScorePendingError
             results = await self._rescore_jobs(child, jobs, payloads, timeout_s)
-            needs_probe = not child.is_ready and timeout_s < self._options.score_timeout_s
-            if needs_probe and (self._probe_task is None or self._probe_task.done()):
-                self._probe_task = asyncio.create_task(self._run_probe(jobs[-1:], payloads[-1:]))
+        for index, result in enumerate(results):
+            if isinstance(result, Failure) and result.has_timed_out:
+                job, payload = jobs[index], payloads[index]
+                if self._record_timeout(job, timeout_s) < full_timeout_s:
+                    results[index] = replace(result, is_provisional=True)
+                    self._start_probe(job, payload)
         return results
 
     async def score_cases(
@@ -213,6 +228,15 @@ class ProcessRunner:
                 len(jobs),
                 _score_decoder,
                 self._options.score_timeout_s,
+            )
+
+    async def generate_probe(self, weights: Weights, job: Job) -> bytes | Failure:
+        async with self._pool.reserve_child() as child, _kill_if_cancelled(child):
+            return await run_call(
+                child,
+                lambda: calls.GenerateProbe(child.refer_to_weights(weights), job),
+                calls.bytes_decoder,
+                self._options.policy_timeout_s,
             )
 
     async def verify_payloads(
@@ -278,14 +302,37 @@ class ProcessRunner:
             timeout_s,
         )
         if not any(isinstance(result, Failure) for result in results):
-            duration_s = time.monotonic() - started_at
-            self._rescore_timeout_s = max(self._rescore_timeout_s, 2 * duration_s)
+            self._raise_rescore_timeout(started_at)
         return results
 
-    async def _run_probe(self, jobs: Sequence[Job], payloads: Sequence[bytes]) -> None:
+    def _raise_rescore_timeout(self, started_at: float) -> None:
+        self._rescore_timeout_s = max(self._rescore_timeout_s, 2 * (time.monotonic() - started_at))
+
+    def _record_timeout(self, job: Job, timeout_s: float) -> float:
+        """Return the longest one that the job has exceeded."""
+        timeouts_s, key = self._exceeded_timeouts_s, job.sample_id
+        timeouts_s[key] = max(timeouts_s.pop(key, 0.0), timeout_s)
+        if len(timeouts_s) > _MAX_REMEMBERED_TIMEOUTS:
+            del timeouts_s[next(iter(timeouts_s))]
+        return timeouts_s[key]
+
+    def _start_probe(self, job: Job, payload: bytes) -> None:
+        """If the probe is busy, a repeat of the job starts it later."""
+        if self._probe_task is None or self._probe_task.done():
+            self._probe_task = asyncio.create_task(self._run_probe(job, payload))
+
+    async def _run_probe(self, job: Job, payload: bytes) -> None:
+        """A slow error raises the timeout too, so that the job's retry reports it."""
+        timeout_s, started_at, result = self._options.score_timeout_s, time.monotonic(), None
         # The child that timed out restarts too, and its next call raises this error.
         with contextlib.suppress(FingerprintChangedError):
-            await self._rescore_jobs(self._probe, jobs, payloads, self._options.score_timeout_s)
+            [result] = await self._rescore_jobs(self._probe, [job], [payload], timeout_s)
+        if isinstance(result, Failure) and result.has_timed_out:
+            self._record_timeout(job, timeout_s)
+        else:
+            if isinstance(result, Failure):
+                self._raise_rescore_timeout(started_at)
+            self._exceeded_timeouts_s.pop(job.sample_id, None)
         await self._probe.kill()
 
 
@@ -315,7 +362,7 @@ async def _collect_replies(
         for _ in indices:
             results.append(await child.read_reply(decoder, timeout_s))
     except ChildError as error:
-        return results, Failure(str(error))
+        return results, Failure(str(error), has_timed_out=isinstance(error, ChildTimeoutError))
     except PluginError as error:
         return [Failure(str(error))] * len(indices), None
     return results, None

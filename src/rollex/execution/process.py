@@ -46,6 +46,10 @@ class ChildError(Exception):
     """The child crashed or timed out, and has been killed."""
 
 
+class ChildTimeoutError(ChildError):
+    pass
+
+
 class FingerprintChangedError(RefusedError):
     """A new child has loaded another policy than the one that passed the self-test."""
 
@@ -162,7 +166,7 @@ class ChildProcess:
             reply = decoder.decode(frame)
         except TimeoutError:
             await self.kill()
-            raise ChildError(f"timed out after {timeout_s:g} s") from None
+            raise ChildTimeoutError(f"timed out after {timeout_s:g} s") from None
         except EOFError:
             exit_code = await self.kill()
             raise ChildError(f"the process crashed with exit code {exit_code}") from None

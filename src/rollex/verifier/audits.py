@@ -17,6 +17,7 @@ from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 from rollex.verifier.leases import Leases
 from rollex.verifier.prefixes import PrefixBudget
+from rollex.verifier.probes import PolicyTest
 from rollex.verifier.self_test import ErrorTest, SelfTest
 from rollex.verifier.slots import VerifierSlots
 from rollex.verifier.verdicts import (
@@ -88,6 +89,7 @@ class Auditor:
         self._leases = leases
         self._self_test = self_test
         self._error_test = ErrorTest("policy")
+        self._policy_test = PolicyTest(runner, problems, self_test.run.description.sampling)
         # With more calls than slots, one could pin the memory that a running call waits for, and
         # itself wait for that call's slot.
         self._pinning_calls = asyncio.Semaphore(runner.slot_count)
@@ -140,8 +142,12 @@ class Auditor:
         with self._leases.hold_lease(samples, is_audit=True) as lease:
             async with self._pinning_calls, AsyncExitStack() as stack:
                 pin = _Pin(self._weights, checks, stack, is_interruptible=is_interruptible)
-                await pin.pin_version(samples[0].version)
+                weights = await pin.pin_version(samples[0].version)
                 async with self._slots.semaphore:
+                    lease.started_at = time.monotonic()
+                    await self._policy_test.check_before_first_audit(weights, samples[0])
+                    # The pin may move to a later segment's version.
+                    del weights
                     batch.has_started, lease.started_at = True, time.monotonic()
                     reexecute = partial(
                         reexecute_samples, self._runner, pin.use_version, self._problems
@@ -161,13 +167,22 @@ class Auditor:
     ) -> None:
         if (weights := pin.weights) is None:
             return
-        if any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
+        outcomes = {verdict.outcome for verdict in verdicts}
+        if outcomes != {Outcome.PASS}:
             await self._self_test.check_policy(weights)
+            await self._policy_test.check_honest_sample(weights, samples[0])
+        if Outcome.PASS in outcomes:
+            await self._policy_test.check_altered_sample(weights)
         # A reference may be of another version, so a mismatch also shows that the policy runs.
         reexecute = partial(
             reexecute_samples, self._runner, lambda _: nullcontext(weights), self._problems
         )
         await self._error_test.check_errors(samples, payloads, verdicts, reexecute)
+        if Outcome.ERROR in outcomes and self._error_test.has_only_errors:
+            # The short sample has passed, so no payload has broken the process.
+            await self._policy_test.check_honest_sample(
+                weights, samples[0], is_full_length=True, error_type=WrongResultError
+            )
 
     def _record_spare_time(self, samples: list[Sample], duration_s: float) -> None:
         spare_count = sum(sample.sample_id in self._spare_ids for sample in samples)

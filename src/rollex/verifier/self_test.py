@@ -18,12 +18,14 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.records import Run
 from rollex.protocol.run import SCORING_RELEASE, ScoringCase
 from rollex.protocol.samples import Sample
+from rollex.verifier.known_scores import KnownScores
 from rollex.verifier.verdicts import MachineFaultError, RunChecks, WrongResultError
 from rollex.weights.parallel import compute_weights_hash, run_by_size
 
 # Several, so that one payload that fails at random cannot stop the verifier.
 REFERENCE_PAYLOAD_COUNT = 4
 _MAX_REUSED_AGE_S = 10.0
+_MAX_FAST_TEST_S = 1.0
 # How long a scorer without a reference may report only errors.
 _INITIAL_ERROR_TIMEOUT_S = 10.0
 # A slower error may be the runner's timeout, which adapts to a slow scorer until a restart.
@@ -43,6 +45,7 @@ class SelfTest:
         self._runner = runner
         self._stored = stored
         self._tests_cases = tests_cases
+        self._are_known_scores_slow = False
         self._lock = asyncio.Lock()
         # By test: the subject that last passed it, and when that test began.
         self._passes: dict[str, tuple[Hashable, float]] = {}
@@ -62,6 +65,28 @@ class SelfTest:
         """
         await self._run_test("fingerprint", None, self._check_fingerprint, may_reuse=not can_ban)
         await self._run_test("cases", None, self._check_cases, may_reuse=not is_disputed)
+
+    async def check_known_scores(
+        self, known_scores: KnownScores, rescore: RunChecks, *, can_ban: bool
+    ) -> None:
+        """Any worker can cause a dispute, so a slow test is repeated only for a ban."""
+
+        async def check_scores() -> None:
+            started_at = time.monotonic()
+            await self._stored.fetch_missing(known_scores.list_problem_indexes())
+            await known_scores.check_scores(rescore)
+            self._are_known_scores_slow = time.monotonic() - started_at > _MAX_FAST_TEST_S
+
+        if self._tests_cases:
+            may_reuse = self._are_known_scores_slow and not can_ban
+            await self._run_test("known scores", None, check_scores, may_reuse=may_reuse)
+
+    async def can_score_text(self, sample: Sample) -> bool:
+        """Return whether the scorer works on a text that no worker has chosen."""
+        problem = await self._stored.fetch_problem(sample.problem_index)
+        job = Job(0, 0, problem, 0, encoded_environment=sample.encoded_environment)
+        [score] = await self._runner.score_cases([job], ["0"])
+        return not isinstance(score, Failure)
 
     async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""

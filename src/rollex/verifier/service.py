@@ -32,6 +32,7 @@ from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
 from rollex.verifier.audits import Auditor
 from rollex.verifier.demand import compute_demand
+from rollex.verifier.known_scores import KnownScores
 from rollex.verifier.leases import Leases
 from rollex.verifier.pools import Runners
 from rollex.verifier.rescores import Rescorer
@@ -56,7 +57,7 @@ _STORE_PROBE_INTERVAL_S = 1.0
 _CAPACITY_SMOOTHING = 1 / 32
 _EXIT_REPORT_TIMEOUT_S = 1.0
 # A verifier whose scorer has never worked takes one rescore at a time: with three errors on a
-# sample, its host abstains.
+# sample that are not provisional, its host abstains.
 _TAKES_PER_TRIAL_RESCORE = 2
 # Reports are small, so with one at a time the ledger's latency would bound the rate of verdicts.
 _MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
@@ -64,7 +65,7 @@ _MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
 
 @dataclass(frozen=True)
 class VerifierOptions:
-    # Where weights are cached; None keeps them in memory.
+    # Where weights and known scores are cached; None keeps them in memory.
     cache_directory: Path | None = None
     # For the stores that have the payloads; None if they are in this process.
     store_probe: StoreProbe | None = None
@@ -144,7 +145,10 @@ class _Verifier:
         for runner, slots, leases, self_test in pools:
             shared = slots, leases, self_test
             if runner is runners.rescore:
-                self._rescorer = Rescorer(ledger, blobs, runner, stored, *shared)
+                known_scores = KnownScores(
+                    options.cache_directory, self_test.run.description.run_id
+                )
+                self._rescorer = Rescorer(ledger, blobs, runner, stored, *shared, known_scores)
                 self._rescore_slots = slots
             if runner is runners.audit and weights is not None:
                 self._auditor = Auditor(runner, stored.problems, weights, *shared)
@@ -185,15 +189,18 @@ class _Verifier:
 
     def _build_poll(self, sequence: int) -> TakeChecks:
         options, open_counts = self._options, self._open_counts
+        open_rescore_count = open_counts[False] - (
+            self._rescorer.pending_count if self._rescorer else 0
+        )
         demand = compute_demand(
-            self._rescore_slots, self._audit_slots, open_counts[False], open_counts[True]
+            self._rescore_slots, self._audit_slots, open_rescore_count, open_counts[True]
         )
         weight = _CAPACITY_SMOOTHING if sequence else 1.0
         self._audit_capacity += weight * (demand.audit_capacity - self._audit_capacity)
         rescore_count = demand.rescore_count
         if self._rescorer is not None and self._rescorer.error_test.has_only_errors:
             is_due = sequence % _TAKES_PER_TRIAL_RESCORE == 0
-            rescore_count = int(is_due and not open_counts[False])
+            rescore_count = int(is_due and not open_rescore_count)
         renewals = [pool.leases.take_renewals() for pool in self._pools]
         return TakeChecks(
             options.host,

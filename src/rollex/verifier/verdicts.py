@@ -43,7 +43,7 @@ class MachineFaultError(RollexError):
 
 
 class WrongResultError(MachineFaultError):
-    """A self-test gave a wrong value. Unlike an error, no payload can have caused that."""
+    """A self-test gave a wrong value, or failed in another way that no payload can have caused."""
 
 
 async def rescore_samples(
@@ -115,6 +115,11 @@ def create_verdict(sample: Sample, is_audit: bool, outcome: Outcome, detail: str
     return Verdict(sample.sample_id, is_audit, outcome, 0.0, detail[:_MAX_DETAIL_LENGTH], evidence)
 
 
+def is_provisional_error(verdict: Verdict) -> bool:
+    """Such an error does not count toward its host's abstention."""
+    return verdict.outcome is Outcome.ERROR and verdict.certainty is Certainty.VARIABLE
+
+
 async def repeat_checks(
     samples: list[Sample],
     payloads: list[bytes],
@@ -129,7 +134,9 @@ async def repeat_checks(
     repeats = await run_checks([samples[i] for i in indexes], [payloads[i] for i in indexes])
     for index, repeat in zip(indexes, repeats, strict=True):
         first = verdicts[index]
-        if (first.outcome, first.reward) != (repeat.outcome, repeat.reward):
+        if is_provisional_error(repeat):
+            results[index] = repeat
+        elif (first.outcome, first.reward) != (repeat.outcome, repeat.reward):
             results_text = (f"{v.outcome} ({v.detail}, reward {v.reward})" for v in (first, repeat))
             detail = f"the check gave {', and then '.join(results_text)}"
             results[index] = create_verdict(samples[index], first.is_audit, Outcome.ERROR, detail)
@@ -139,7 +146,10 @@ async def repeat_checks(
 def _create_score_verdict(sample: Sample, payload: bytes, score: Score | Failure) -> Verdict:
     if isinstance(score, Failure):
         outcome = Outcome.DOUBTFUL if score.is_impossible else Outcome.ERROR
-        return create_verdict(sample, False, outcome, score.detail)
+        verdict = create_verdict(sample, False, outcome, score.detail)
+        if score.is_provisional:
+            verdict.certainty = Certainty.VARIABLE
+        return verdict
     if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
         return create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
     verdict = Verdict(sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value)

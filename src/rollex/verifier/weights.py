@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,6 +12,7 @@ from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S, BlobClient
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.queries import RunView
+from rollex.verifier.verdicts import WrongResultError
 from rollex.weights.cache.download import Download
 from rollex.weights.cache.memory import read_memory_limit
 from rollex.weights.cache.sources import BlobSource
@@ -84,8 +85,16 @@ class VerifierWeights:
 
     @asynccontextmanager
     async def use_version(self, version: int) -> AsyncIterator[Weights]:
+        """Raise `RefusedError` if the version is no longer kept, which is so for every host."""
         await self._wait_for_manifest(version)
-        async with self._store.use_version(self._manifest, version) as weights:
+        async with AsyncExitStack() as stack:
+            try:
+                use = self._store.use_version(self._manifest, version)
+                weights = await stack.enter_async_context(use)
+            except (RollexError, OSError, MemoryError) as error:
+                if isinstance(error, RefusedError) and error.reason is Reason.NOT_FOUND:
+                    raise
+                raise WrongResultError(f"cannot load version {version}: {error!r}") from error
             yield weights
 
     @asynccontextmanager

@@ -22,6 +22,7 @@ from rollex.policies.interface import Agreement, Comparison
 from rollex.policies.synthetic import SyntheticPolicy
 from rollex.protocol.queries import GetStatus, ListBans
 from rollex.protocol.run import PluginSpec
+from rollex.verifier.probes import SHORT_TOKEN_COUNT
 from tests.support.cluster import (
     SYNTHETIC_RUN,
     build_trainer_state,
@@ -69,6 +70,9 @@ class HostPolicy(SyntheticPolicy):
             "lenient policy": Comparison(Agreement.MATCH),
         }
         comparisons = super().verify_tokens(weights, requests, generations)
+        # The self-test misses these faults, so only the votes can mask them.
+        if requests[0].sampling.max_tokens == SHORT_TOKEN_COUNT:
+            return comparisons
         return [inject_fault(results, comparison) for comparison in comparisons]
 
 

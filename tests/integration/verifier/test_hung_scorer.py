@@ -1,25 +1,30 @@
 """A scorer that hangs costs a verifier a short timeout, and one that is only slow still scores."""
 
 import asyncio
+import contextlib
 import os
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rollex.environments.interface import Score
 from rollex.environments.synthetic import SyntheticEnvironment
-from rollex.execution.interface import Failure, Job
+from rollex.execution.interface import Failure, Job, ScorePendingError
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.samples import SampleState
+from rollex.verifier import self_test
 from rollex.verifier.self_test import MachineFaultError
 from rollex.verifier.service import VerifierOptions, run_verifier
+from tests.support.exchange import NO_AUDITS
 from tests.support.plugins import install_plugins
-from tests.support.volunteers import DEFAULT_SETTINGS, open_memory_cluster
+from tests.support.volunteers import DEFAULT_SETTINGS, cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
 
 # With only the full timeout, no test here would end.
@@ -69,9 +74,41 @@ async def test_hung_scores_fail_and_the_others_of_their_call_succeed(runner):
 async def test_a_slow_score_succeeds_once_its_duration_is_known(runner):
     [result] = await score_durations(runner, 1)
     assert "timed out" in result.detail
+    assert result.is_provisional
     while isinstance(result, Failure):
-        [result] = await score_durations(runner, 1)
+        with contextlib.suppress(ScorePendingError):
+            [result] = await score_durations(runner, 1)
+        await asyncio.sleep(0.05)
     assert await score_durations(runner, 1) == [Score(1.0)]
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "timeout_s", "expected_state"),
+    [(3.0, 3600, SampleState.VERIFIED), (1e6, 1, SampleState.REJECTED)],
+    ids=["slow", "hung"],
+)
+async def test_sample_is_rejected_only_after_the_full_timeout(
+    runner, monkeypatch, duration_s, timeout_s, expected_state
+):
+    score_payloads = runner.score_payloads
+
+    async def score_slowly(jobs, payloads):
+        jobs = [replace(job, problem=Problem("", duration_s)) for job in jobs]
+        return await score_payloads(jobs, payloads)
+
+    monkeypatch.setattr(runner, "score_payloads", score_slowly)
+    monkeypatch.setattr(runner, "_options", replace(OPTIONS, score_timeout_s=timeout_s))
+    monkeypatch.setattr(self_test, "_INITIAL_ERROR_TIMEOUT_S", 3600)
+    async with open_memory_cluster(verification=NO_AUDITS) as cluster:
+        options, counts = VerifierOptions(tests_scoring_cases=False), cluster.state.state_counts
+        await cluster.add_volunteer().submit_samples()
+        verifier = run_verifier(
+            options, cluster.ledger, cluster.stores, AsyncMock(return_value=runner)
+        )
+        task = asyncio.create_task(verifier)
+        await wait_until(lambda: not counts[SampleState.ACKNOWLEDGED], 100)
+        await cancel_task(task)
+    assert counts[expected_state] == 1
 
 
 @pytest.mark.parametrize(("runs_code", "expected_type"), [(True, Score), (False, Failure)])

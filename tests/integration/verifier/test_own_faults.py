@@ -14,6 +14,7 @@ from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import GetRun
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
+from rollex.verifier.probes import PROBE_SAMPLE_ID
 from rollex.verifier.self_test import MachineFaultError
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.weights import VerifierWeights
@@ -22,7 +23,7 @@ from tests.support.waiting import wait_until
 
 
 class MismatchingRunner(InlineRunner):
-    """Finds a mismatch in every sample, after `cause_fault(runner, buffer)`."""
+    """Finds a mismatch in every sample of a worker, after `cause_fault(runner, buffer)`."""
 
     def __init__(self, *arguments, cause_fault):
         super().__init__(*arguments)
@@ -32,7 +33,9 @@ class MismatchingRunner(InlineRunner):
     async def compute_fingerprint(self):
         return self.wrong_fingerprint or await super().compute_fingerprint()
 
-    async def verify_payloads(self, weights, jobs, _payloads):
+    async def verify_payloads(self, weights, jobs, payloads):
+        if jobs[0].sample_id == PROBE_SAMPLE_ID:
+            return await super().verify_payloads(weights, jobs, payloads)
         self._cause_fault(self, weights.buffer)
         return [Comparison(Agreement.MISMATCH)] * len(jobs)
 

@@ -14,6 +14,7 @@ from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier import service
 from rollex.verifier.pools import PoolSizes, Runners, start_runners
+from rollex.verifier.probes import PROBE_SAMPLE_ID
 from tests.integration.verifier.test_votes import ALL_AUDITS, ScriptedRunner, wait_for_verified
 from tests.support.plugins import create_job
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
@@ -90,8 +91,9 @@ async def test_audits_that_wait_for_a_slot_reach_the_policy_as_one_batch():
 
     class RecordingRunner(ScriptedRunner):
         async def verify_payloads(self, weights, jobs, payloads):
-            batch_sizes.append(len(jobs))
-            await event.wait()
+            if jobs[0].sample_id != PROBE_SAMPLE_ID:
+                batch_sizes.append(len(jobs))
+                await event.wait()
             return await super().verify_payloads(weights, jobs, payloads)
 
     async def create_runners(run):

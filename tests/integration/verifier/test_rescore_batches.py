@@ -6,7 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from rollex.execution.interface import Failure
+from rollex.execution.interface import Failure, ScorePendingError
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.protocol.commands import Outcome
 from rollex.protocol.run import PluginSpec
@@ -32,10 +32,15 @@ async def test_only_the_faulty_sample_of_a_batch_gets_errors(fault, tmp_path, mo
     score_payloads, finish_check = ProcessRunner.score_payloads, service._Verifier._finish_check
 
     async def score_with_fault(runner, jobs, payloads):
-        batches.append([job.sample_id for job in jobs])
+        batches.append(batch := [job.sample_id for job in jobs])
         problem = replace(jobs[0].problem, prompt=f"score {fault}")
         jobs = [replace(j, problem=problem) if j.sample_id == faulty_id else j for j in jobs]
-        return await score_payloads(runner, jobs, payloads)
+        try:
+            return await score_payloads(runner, jobs, payloads)
+        except ScorePendingError:
+            # No process has run it.
+            batches.remove(batch)
+            raise
 
     async def record_timeout(runner, child, jobs, payloads, timeout_s):
         if child is not runner._probe:

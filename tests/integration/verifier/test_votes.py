@@ -21,6 +21,7 @@ from rollex.protocol.run import ScoringCases
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier import leases, self_test, weights
+from rollex.verifier.probes import PROBE_SAMPLE_ID
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
 from rollex.verifier.weights import VerifierWeights
@@ -42,7 +43,8 @@ class ScriptedRunner(InlineRunner):
         self._audits, self._scores, self._cases = audits, scores, cases
 
     async def verify_payloads(self, weights, jobs, payloads):
-        results = await self._pop_results(self._audits, jobs)
+        is_probe = jobs[0].sample_id == PROBE_SAMPLE_ID
+        results = await self._pop_results(() if is_probe else self._audits, jobs)
         return results or await super().verify_payloads(weights, jobs, payloads)
 
     async def score_payloads(self, jobs, payloads):

@@ -427,3 +427,13 @@ def test_standby_does_not_replace_an_idle_host(is_audit):
         assert not scenario.take_samples(FIRST)
     scenario.submit_sample()
     assert not scenario.take_samples(SECOND)
+
+
+def test_provisional_errors_are_no_abstention():
+    scenario = Scenario(False, "a")
+    for _ in range(10):
+        scenario.cast_vote(FIRST, ERROR, certainty=Certainty.VARIABLE)
+        assert scenario.take_samples(FIRST)
+    assert len(scenario.verification.rescores[scenario.sample.sample_id].votes) == 1
+    scenario.cast_vote(FIRST, PASS)
+    assert scenario.sample_state is SampleState.VERIFIED

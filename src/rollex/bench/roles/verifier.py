@@ -106,7 +106,9 @@ class SleepingRunner(InlineRunner):
     ) -> Comparison | Failure:
         """One teacher-forced pass covers a whole segment, wherever the first difference is."""
         reported = decode_payload(payload).generation
-        replays = self._model.start_replays(job.problem.prompt, job.seed, reported)
+        replays = self._model.start_replays(
+            job.problem.prompt, job.seed, reported, job.sampling or SAMPLING
+        )
         # The workload's time for a whole sample includes its prompt. A prefix pays for it too.
         if sum(segment.token_count for segment in segments) < len(reported.token_ids):
             await asyncio.sleep(self._prompt_token_count * self._seconds_per_token)

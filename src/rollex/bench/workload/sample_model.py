@@ -37,9 +37,11 @@ class SampleModel:
         request = GenerationRequest(prompt, seed, SAMPLING)
         return self.policy.plan_sample(request, version, self._get_length_factor(time_s))
 
-    def start_replays(self, prompt: str, seed: int, reported: Generation) -> list[SyntheticReplay]:
+    def start_replays(
+        self, prompt: str, seed: int, reported: Generation, sampling: SamplingParameters = SAMPLING
+    ) -> list[SyntheticReplay]:
         """Return a replay per length factor: a verifier does not know when generation started."""
-        request = GenerationRequest(prompt, seed, SAMPLING)
+        request = GenerationRequest(prompt, seed, sampling)
         return [SyntheticReplay(self.policy, request, reported, f) for f in self._length_factors]
 
     def draw_score_seconds(self, task_id: int, issued_at_s: float) -> float:

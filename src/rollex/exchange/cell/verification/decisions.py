@@ -12,7 +12,7 @@ from rollex.exchange.cell.verification.state import Vote
 from rollex.protocol.commands import Certainty, Outcome, Verdict
 from rollex.protocol.limits import SCORE_TOLERANCE
 
-# A host abstains with this many errors.
+# A host abstains with this many errors that are not provisional.
 MAX_ERROR_COUNT = 3
 # No host is repaired, and another broken, within this time.
 VOTE_LIFETIME_MS = 5_000
@@ -100,6 +100,11 @@ def is_claim_confirmed(claim: float | None, vote: Vote) -> bool:
     )
 
 
+def is_provisional_error(vote: Vote) -> bool:
+    """The host does not know yet that the payload is the cause, as after a short timeout."""
+    return vote.outcome is _ERROR and vote.certainty is Certainty.VARIABLE
+
+
 def is_subjective_score(vote: Vote) -> bool:
     return vote.outcome is _PASS and vote.certainty is Certainty.SUBJECTIVE
 
@@ -114,6 +119,6 @@ def list_voted_hosts(votes: Sequence[Vote]) -> list[str]:
     """Return the hosts that have given a result or abstained."""
     hosts = [vote.host for vote in votes if vote.outcome is not _ERROR and not vote.is_expired]
     if len(hosts) < len(votes):
-        failed = [vote.host for vote in votes if vote.outcome is _ERROR]
+        failed = [v.host for v in votes if v.outcome is _ERROR and not is_provisional_error(v)]
         hosts += (host for host in dict.fromkeys(failed) if failed.count(host) >= MAX_ERROR_COUNT)
     return hosts

@@ -25,6 +25,7 @@ from rollex.exchange.cell.verification.decisions import (
     decide_check,
     expire_votes,
     is_claim_confirmed,
+    is_provisional_error,
     is_subjective_score,
     list_voted_hosts,
 )
@@ -213,7 +214,13 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
         vote = create_vote(command.host, verdict, state.time_ms)
         if check.votes and not _is_routine_vote(state, sample_id, check, vote):
             check.votes = expire_votes(check.votes, vote)
-        check.votes += (vote,)
+        # One provisional error of each host suffices to send the retry to another.
+        if not (is_provisional_error(vote) and any(v.host == vote.host for v in check.votes)):
+            check.votes += (vote,)
+        if is_provisional_error(vote) and check.sample is None:
+            # The final result may take the scorer's full timeout.
+            state.verification.skipped_rescores.setdefault(sample_id, False)
+            advance_workers(state, [state.workers[check.worker_id]])
     _apply_votes(state, is_audit, sample_id, check, command.audit_limit)
 
 

@@ -1,0 +1,155 @@
+"""Audits with a known result: of a sample that this machine generates, and of an altered copy.
+
+They need no state, so a restart forgets no fault, and no volunteer's payload can make them fail.
+"""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Sequence
+from contextlib import nullcontext
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from rollex.execution.interface import Failure, Job, Runner
+from rollex.policies.interface import Agreement, Comparison
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import Generation, Payload, decode_accepted_payload, encode_payload
+from rollex.protocol.run import Problem, SamplingParameters
+from rollex.protocol.samples import Sample
+from rollex.protocol.seeds import KEY_BYTES, build_position_seeds
+from rollex.protocol.segments import Segment
+from rollex.verifier.verdicts import MachineFaultError, WrongResultError
+
+# No sample has this ID.
+PROBE_SAMPLE_ID = 0
+SHORT_TOKEN_COUNT = 16
+# The policy may fail on some problems, and a floating-point one may doubt an honest sample.
+_MAX_ATTEMPT_COUNT = 4
+# The share of one slot's time for the audits of altered samples.
+_ALTERED_TIME_SHARE = 0.02
+# Fewer altered tokens could all be near ties, which a floating-point policy accepts.
+_MIN_ALTERED_TOKEN_COUNT = 8
+
+
+class _Probe(NamedTuple):
+    weights_hash: bytes
+    job: Job
+    generation: Generation
+
+
+class PolicyTest:
+    """Each method needs a slot. It takes the problem and the sampling of `sample` first."""
+
+    def __init__(
+        self, runner: Runner, problems: Sequence[Problem], sampling: SamplingParameters
+    ) -> None:
+        self._runner = runner
+        self._problems = problems
+        self._sampling = sampling
+        self._lock = asyncio.Lock()
+        self._has_passed_first_test = False
+        # By `is_full_length`, the last one that matched.
+        self._probes: dict[bool, _Probe] = {}
+        self._next_altered_test_at = 0.0
+
+    async def check_before_first_audit(self, weights: Weights, sample: Sample) -> None:
+        """The policy has had no payload yet, so none can be the cause of an error."""
+        if self._has_passed_first_test:
+            return
+        async with self._lock:
+            if not self._has_passed_first_test:
+                await self.check_honest_sample(weights, sample, error_type=WrongResultError)
+                await self.check_altered_sample(weights)
+                self._has_passed_first_test = True
+
+    async def check_honest_sample(
+        self,
+        weights: Weights,
+        sample: Sample,
+        *,
+        is_full_length: bool = False,
+        error_type: type[MachineFaultError] = MachineFaultError,
+    ) -> None:
+        """Raise unless this machine passes a sample that it has generated with `weights`."""
+        probe: _Probe | Failure | None = self._probes.get(is_full_length)
+        problem_index = sample.problem_index
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            if not isinstance(probe, _Probe) or probe.weights_hash != weights.weights_hash:
+                job = self._create_job(sample, problem_index, is_full_length)
+                probe = await self._generate_probe(weights, job)
+            results = [probe] if isinstance(probe, Failure) else await self._audit(weights, probe)
+            if mismatch := _find_result(results, Agreement.MISMATCH):
+                raise WrongResultError(
+                    f"the policy finds a mismatch in a sample that it has generated: "
+                    f"{mismatch.detail}. As a verifier it would vote against honest workers. If "
+                    "the policy is your own, its decoder, `verify_tokens` and `start_replay` must "
+                    "use the same request, including `position_seeds`"
+                )
+            others = [each for each in results if not _find_result([each], Agreement.MATCH)]
+            if isinstance(probe, _Probe) and not others:
+                self._probes[is_full_length] = probe
+                return
+            probe, problem_index = None, secrets.randbelow(len(self._problems))
+        raise error_type(f"the policy cannot generate and pass a sample: {others[0].detail}")
+
+    async def check_altered_sample(self, weights: Weights) -> None:
+        """Raise if this machine passes an altered sample. This runs only as its time allows."""
+        if (started_at := time.monotonic()) < self._next_altered_test_at:
+            return
+        probe = self._probes[False]
+        altered = probe._replace(generation=_alter_tokens(probe.generation))
+        self._next_altered_test_at = float("inf")
+        try:
+            results = await self._audit(weights, altered)
+        finally:
+            duration_s = time.monotonic() - started_at
+            self._next_altered_test_at = started_at + duration_s / _ALTERED_TIME_SHARE
+        if _find_result(results, Agreement.MATCH):
+            raise WrongResultError(
+                "the policy passes a sample whose tokens were altered; as a verifier it would "
+                "confirm forgeries"
+            )
+
+    def _create_job(self, sample: Sample, problem_index: int, is_full_length: bool) -> Job:
+        sampling, seed = sample.sampling or self._sampling, secrets.randbits(63)
+        if not is_full_length:
+            sampling = replace(sampling, max_tokens=min(sampling.max_tokens, SHORT_TOKEN_COUNT))
+        problem = Problem(self._problems[problem_index].prompt, None)
+        position_seeds = build_position_seeds(seed, secrets.token_bytes(KEY_BYTES))
+        return Job(PROBE_SAMPLE_ID, 0, problem, seed, sampling, position_seeds=position_seeds)
+
+    async def _generate_probe(self, weights: Weights, job: Job) -> _Probe | Failure:
+        if isinstance(payload := await self._runner.generate_probe(weights, job), Failure):
+            return payload
+        return _Probe(weights.weights_hash, job, decode_accepted_payload(payload).generation)
+
+    async def _audit(self, weights: Weights, probe: _Probe) -> list[Comparison | Failure]:
+        """Audit it as a whole, and as a sample with segments is replayed."""
+        runner, payload = self._runner, encode_payload(Payload(probe.generation, None))
+        segments = [Segment(weights.version, len(probe.generation.token_ids))]
+        return [
+            *await runner.verify_payloads(weights, [probe.job], [payload]),
+            await runner.replay_payload(
+                lambda _: nullcontext(weights), probe.job, payload, segments
+            ),
+        ]
+
+
+def _find_result(
+    results: Sequence[Comparison | Failure], agreement: Agreement
+) -> Comparison | None:
+    comparisons = (each for each in results if isinstance(each, Comparison))
+    return next((each for each in comparisons if each.agreement is agreement), None)
+
+
+def _alter_tokens(generation: Generation) -> Generation:
+    """Replace each token by a neighbour in the vocabulary, except the last, which may be a stop."""
+    token_ids, count = generation.token_ids.copy(), max(1, len(generation.token_ids) - 1)
+    token_ids[:count] = np.maximum(token_ids[:count], 1) - 1 + (token_ids[:count] == 0)
+    offset = np.float32(count < _MIN_ALTERED_TOKEN_COUNT)
+    return replace(
+        generation, token_ids=token_ids, log_probabilities=generation.log_probabilities - offset
+    )
