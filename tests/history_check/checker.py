@@ -38,7 +38,8 @@ POWER_LOSS_READ_COUNT = 2000
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
 FAULT_DIAGNOSIS = re.compile(
-    "error: .*(?:the learner stored|self-test failed|fails on|failed on every)"
+    "error: .*(?:the learner stored|self-test failed|fails on|failed on every"
+    "|no longer gives|cannot generate and pass)"
 )
 # A move is suspended after this long without a report of its destination, or without a version.
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
@@ -538,7 +539,9 @@ class History:
             # The self-test at its start exits with 3.
             is_faulty = event["code"] in ((1, 3) if has_diagnosis else (1,)) and any(
                 fault["description"].startswith(f"verifier_fault {event['name']} ")
-                and ("_rate=" if has_diagnosis else "error_rate=") in fault["description"]
+                and re.search(
+                    "_(rate|suffixes)=" if has_diagnosis else "error_rate=", fault["description"]
+                )
                 and fault["started_at"] < event["time"] < fault["time"] + 10
                 for fault in self.events["fault"]
             )
@@ -743,7 +746,8 @@ class Run:
             is_forged = reveal["forgery_kind"] not in (None, "score")
             if sample["is_reexecuted"] and is_forged and is_audited:
                 is_audited = is_confirmed_by_faulty_host(self, reveal, True)
-                self.counts["forgeries_that_a_faulty_host_passed"] += is_audited
+                if is_audited:
+                    self.report_violation("lenient_host", f"forged {sample} has passed its audit")
             if sample["is_reexecuted"] and not is_audited:
                 self.report_violation("P4d", f"{sample} did not pass a verifier's audit")
             if sample_id in call["withheld_ids"] and not is_audited:
@@ -968,11 +972,11 @@ class Run:
                     self.report_violation("suspicion_hold", f"{sealed} is sealed during {event}")
             expected_kinds = ("tokens", "version") if is_audit else ("score",)
             is_proof = reveal["forgery_kind"] in expected_kinds and start < end_time - 20
-            is_proof &= not is_confirmed_by_faulty_host(self, reveal, is_audit)
             if is_proof and not causes and name not in unbanned_names:
                 unbanned_names.add(name)
                 detail = f"no ban follows {self.verdicts[sample_id]} of {reveal}"
-                self.report_violation("missing_ban", detail)
+                is_known = is_confirmed_by_faulty_host(self, reveal, is_audit)
+                self.report_violation("lenient_host" if is_known else "missing_ban", detail)
 
     def check_inconclusive_audits(self):
         """V10: a rejected audit has every waiting later sample of its worker re-executed."""

@@ -63,7 +63,7 @@ class Cluster:
         self.sources = self.roles + CLIENT_SOURCES
         self.admin_ports = {name: next(ports) for name in [*self.sources, OBSERVER]}
         self.proxy_ports, self.links, call_times = {}, {}, {}
-        failing_hosts = defaultdict(set)
+        failing_votes = defaultdict(list)
         for source in self.sources:
             role, cell_index, _ = parse_name(source)
             for target in self.servers:
@@ -75,7 +75,7 @@ class Cluster:
                     is_recorded = is_client and target_role == "replica"
                     self.proxy_ports[source, target] = next(ports)
                     self.links[source, target] = Link(
-                        self.ports[target], is_recorded, record_event, call_times, failing_hosts
+                        self.ports[target], is_recorded, record_event, call_times, failing_votes
                     )
         self.processes, self.listeners = {}, {}
         # By server, the address of its proxies. A replacement machine gets another one.

@@ -299,6 +299,10 @@ class MutationBuilder:
         removed, added = self.replace_event(self.reveal, reward=reward, claim=reward)
         return "V4", removed, [*added, self.add_verifier_fault()]
 
+    def plant_false_claim_of_faulty_host(self):
+        _, removed, added = self.plant_claimed_score()
+        return "lenient_host", removed, [*added, self.add_verifier_fault()]
+
     def plant_one_vote_without_claim(self):
         return "vote_quorum", *self.replace_event(self.reveal, claim=None)
 

@@ -4,6 +4,7 @@ import asyncio
 import struct
 import time
 from collections import deque
+from itertools import groupby
 
 from msgspec.msgpack import decode, encode
 
@@ -12,8 +13,19 @@ FRAME_HEADER = struct.Struct("<IBBQ")
 REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
 RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
 RECORDED_COMMANDS |= {"CommitBatch", "ReportCell"}
-QUORUM = 2
+QUORUM, VOTE_LIFETIME_S = 2, 5
 SHAPER_INTERVAL_S, MAX_SHAPED_BYTES = 0.01, 256 * 1024
+
+
+def is_certain_ban(votes):
+    """Whether two hosts have voted within a vote's lifetime, or one before and after another.
+
+    `votes` has the host and the invocation time of each. The last has just returned.
+    """
+    first_times = dict(reversed(votes))
+    hosts = [host for host, _ in groupby(host for host, _ in votes)]
+    is_recent = time.monotonic() - min(first_times.values()) < VOTE_LIFETIME_S
+    return len(hosts) > len(first_times) or (len(first_times) >= QUORUM and is_recent)
 
 
 class CommandRecorder:
@@ -59,7 +71,7 @@ class CommandRecorder:
             created_id = command[1]["description"]["run_id"].hex()
             record_event("run_secret", run_id=created_id, secret=command[4].hex())
 
-    def count_votes(self, command, run_id=None):
+    def count_votes(self, command, run_id=None, invoked_at=None):
         """Return the verdicts, with "suspected" for a failure that no other host shares so far.
 
         A restore may keep a vote, so invocations count across runs, and replies within `run_id`.
@@ -69,9 +81,10 @@ class CommandRecorder:
         for sample_id, is_audit, outcome, *rest in verdicts:
             if outcome == "fail":
                 evidence = encode(rest[2][:6])
-                hosts = self.link.failing_hosts[run_id, evidence, is_audit, rest[0]]
-                hosts.add(host)
-                outcome = "fail" if len(hosts) >= QUORUM else "suspected"
+                votes = self.link.failing_votes[run_id, evidence, is_audit, rest[0]]
+                votes.append((host, invoked_at))
+                is_deciding = is_certain_ban(votes) if run_id else len(dict(votes)) >= QUORUM
+                outcome = "fail" if is_deciding else "suspected"
             results.append([sample_id, is_audit, outcome, *rest])
         return results
 
@@ -89,7 +102,7 @@ class CommandRecorder:
             fields = {"sample_ids": sample_ids, "spare_count": result.get("spare_count", 0)}
             record_event("audits_assigned", run_id=run_id, **fields)
         elif command[0] == "ReportVerdicts":
-            verdicts = self.count_votes(command, run_id)
+            verdicts = self.count_votes(command, run_id, self.link.call_times[origin[1], origin[2]])
             fields = {"verdicts": [each[:4] for each in verdicts], "host": command[1]}
             record_event("report_returned", run_id=run_id, **fields)
             for verdict in verdicts:
@@ -258,16 +271,16 @@ class Shaper:
 class Link:
     """All connections from one process to one server. Each partition adds 1 to `block_count`."""
 
-    def __init__(self, target_port, is_recorded, record_event, call_times, failing_hosts):
+    def __init__(self, target_port, is_recorded, record_event, call_times, failing_votes):
         self.target_port, self.is_recorded = target_port, is_recorded
         self.record_event, self.call_times = record_event, call_times
-        self.failing_hosts = failing_hosts
+        self.failing_votes = failing_votes
         self.block_count, self.delay_rules, self.endpoints = 0, [], set()
         self.shaper = None
 
     def create_copy(self):
         """Return a link to the same server, without connections or faults."""
-        records = self.record_event, self.call_times, self.failing_hosts
+        records = self.record_event, self.call_times, self.failing_votes
         return Link(self.target_port, self.is_recorded, *records)
 
     def abort_connections(self):

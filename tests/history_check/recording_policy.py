@@ -17,6 +17,8 @@ from rollex.policies.synthetic import SyntheticPolicy
 
 # A generation whose first token has this ID is doubtful instead of a mismatch.
 DOUBTFUL_TOKEN_ID = 7
+# The `max_tokens` of the samples that a verifier generates for its self-test.
+PROBE_TOKEN_COUNT = 16
 
 
 def append_event(kind, **fields):
@@ -36,6 +38,9 @@ def draw_fault(rate_name):
 
 
 def record_comparison(weights, request, generation, comparison):
+    # The self-test misses the faults, so that only the votes can mask them.
+    if request.sampling.max_tokens == PROBE_TOKEN_COUNT:
+        return comparison
     if draw_fault("audit_error_rate"):
         raise RuntimeError("injected audit error")
     if draw_fault("false_mismatch_rate"):
@@ -71,6 +76,8 @@ class RecordingPolicy(SyntheticPolicy):
         self.audit_duration_s, self.long_audit_s = audit_duration_s, long_audit_s
 
     def delay_audit(self, requests):
+        if requests[0].sampling.max_tokens == PROBE_TOKEN_COUNT:
+            return
         is_long = self.long_audit_s and any(Path(f"long-audit-{r.seed}").exists() for r in requests)
         time.sleep(read_fault_value("audit_delay_s") + is_long * self.long_audit_s)
 

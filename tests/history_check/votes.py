@@ -57,7 +57,7 @@ def may_be_first(run, reveal, is_audit, vote):
 
 
 def is_confirmed_by_faulty_host(run, reveal, is_audit):
-    """The documented exception: a faulty host that votes first can confirm a false claim."""
+    """Whether a violation is the known issue: a faulty host has voted first for a false claim."""
     return any(
         may_be_first(run, reveal, is_audit, vote)
         and run.history.was_faulty(vote.host, reveal["time"], vote.time)
@@ -82,10 +82,9 @@ def check_votes(run):
         reveal, reward = run.reveals[sample_id], sample["reward"]
         run.counts["sealed_without_a_true_claim"] += reveal["claim"] != reveal["reward"]
         if reward != reveal["reward"] or reveal["forgery_kind"] == "score":
-            if reward == reveal["claim"] and is_confirmed_by_faulty_host(run, reveal, False):
-                run.counts["false_claims_that_a_faulty_host_confirmed"] += 1
-            else:
-                run.report_violation("V4", f"{sample} has an unverified score: {reveal}")
+            is_known = reward == reveal["claim"] and is_confirmed_by_faulty_host(run, reveal, False)
+            predicate = "lenient_host" if is_known else "V4"
+            run.report_violation(predicate, f"{sample} has an unverified score: {reveal}")
         for is_audit in {False, sample["is_reexecuted"]}:
             if not is_decided(run, reveal, is_audit, reward, batch["time"]):
                 votes = run.votes.get((sample_id, is_audit))
