@@ -1,0 +1,33 @@
+# A second host repeats a secret share of passes
+
+## Problem
+
+Hosts voted twice only in a dispute, and a host that confirms false claims starts none.
+
+| Option | Verdict |
+|---|---|
+| Two votes on every check | The only complete fix. Standbys have a quarter of a ledger host's cores, and would bound the cell's rate |
+| A share of samples waits for a second vote | A standby that downloads weights would hold workers for minutes, and a timeout would hide the slow standbys' results |
+| Hand a passed sample to another host, and rely on the rule for late votes | Nothing would keep its payload and weights, and the first vote would be forgotten, so its host would not be outvoted |
+| **A check that holds no sample until a host votes for a ban** | Chosen |
+
+One pass in 16 of the audits and in 64 of the rescores is repeated, by a keyed hash. Rescores need less, since honest workers' claims expose any scorer that is merely broken.
+A repeat is dropped if no other host is online, if it waits for 10 minutes, or if 16 audits or 256 rescores already wait. Slow standbys therefore lower the share and delay nothing.
+
+## Measurements
+
+Forgeries trained on before the ban and the exclusion of the host, with every sample checked and prompt standbys. From `count_passed_forgeries` in tests/unit/exchange/test_repeats.py, with 400 secrets:
+
+| Check | Mean | Median | 99th percentile | Before |
+|---|---|---|---|---|
+| Audit | 14.4 ± 0.8 | 10 | 63 | All |
+| Rescore | 60 ± 3 | 39 | 276 | All |
+
+On real processes, with one forger among 8 workers and a full host whose audits matched everything but its self-test, 0, 1 and 4 forgeries were trained on in three runs. Each banned the forger and named the host.
+A host that also fails the self-test let none through.
+
+## Cost
+
+- The other hosts run 6.25% as many audits and 1.6% as many rescores as the first. Standbys therefore download the weights, which they needed only for disputes.
+- Taking and reporting a rescore costs the applier 3.1 to 5.1 µs instead of 2.4, in three alternating runs of 8,000 on a busy machine. A cell with one online host pays nothing.
+- A standby that votes for bans at random now holds honest workers until the third host has voted.
