@@ -51,7 +51,9 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
         )
     stored = await fetch_problems(clients, view)
     policy = (await attach_policy_file(create_file_source(clients), run)).policy
-    runner = await ProcessRunner.start(policy, run.environment, run.sampling, PoolOptions())
+    # Nothing retries a score here, so it gets the full timeout at once.
+    options = PoolOptions(min_rescore_timeout_s=PoolOptions().score_timeout_s)
+    runner = await ProcessRunner.start(policy, run.environment, run.sampling, options)
     try:
         if await runner.compute_fingerprint() != run.fingerprint:
             raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")

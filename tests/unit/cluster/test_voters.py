@@ -1,5 +1,6 @@
 """Which hosts get a voter's credential, and which voters each one reports to the ledger."""
 
+import msgspec
 import pytest
 
 from rollex.cluster.config.credentials import load_security, load_voter, read_voter
@@ -25,7 +26,7 @@ def list_secrets(directory, host):
 
 
 @pytest.mark.parametrize(
-    ("flags", "required_hosts", "standbys"),
+    ("flags", "full_hosts", "standbys"),
     [
         (["--verifier=v", "--learner=v", "--dashboard=v"], ["v"], ["a", "b"]),
         (["--verifier=v", "--learner=trainer"], ["v"], ["a", "trainer"]),
@@ -34,11 +35,11 @@ def list_secrets(directory, host):
         (["--verifier=v", "--no-standbys"], ["v"], []),
     ],
 )
-async def test_init_gives_a_cell_three_voters(tmp_path, flags, required_hosts, standbys):
+async def test_init_gives_a_cell_three_voters(tmp_path, flags, full_hosts, standbys):
     result = await run_rollex("init", tmp_path, *FLAGS, *flags)
     assert result.stdout.count("standby verifier") == len(standbys)
-    hosts = required_hosts + standbys
-    assert read_voters(tmp_path) == {h: Voter(h, h in standbys, required_hosts) for h in hosts}
+    hosts = sorted(full_hosts + standbys)
+    assert read_voters(tmp_path) == {h: Voter(h, h in standbys, hosts) for h in hosts}
     assert len({list_secrets(tmp_path, host)[0] for host in hosts}) == len(hosts)
 
 
@@ -48,8 +49,8 @@ async def test_each_cell_has_its_own_voters(tmp_path):
     await run_rollex("cell", "add", *flags, "--config", tmp_path)
     required_hosts = {host: voter.required_hosts for host, voter in read_voters(tmp_path).items()}
     assert required_hosts == {
-        **{host: ["v"] for host in ("v", "a", "trainer")},
-        **{host: ["w"] for host in ("w", "d", "e")},
+        **{host: ["a", "trainer", "v"] for host in ("v", "a", "trainer")},
+        **{host: ["d", "e", "w"] for host in ("w", "d", "e")},
     }
 
 
@@ -62,7 +63,7 @@ async def test_hosts_are_added_promoted_replaced_and_removed(tmp_path):
     assert "rollex verifier retire b" in result.stdout
     replace_ledger_host(path, 0, "new-a", None)
     assert read_voters(tmp_path) == {
-        host: Voter(host, host in ("s", "new-b"), ["a", "v"])
+        host: Voter(host, host in ("s", "new-b"), ["a", "new-b", "s", "v"])
         for host in ("a", "any", "new-b", "s", "v")
     }
 
@@ -70,8 +71,17 @@ async def test_hosts_are_added_promoted_replaced_and_removed(tmp_path):
     assert remove_verifier_role(path, "s") == tmp_path / "hosts/s"
     rotate_credentials(path, None)
     required_hosts = {host: voter.required_hosts for host, voter in read_voters(tmp_path).items()}
-    assert required_hosts == {host: ["a"] for host in ("a", "any", "new-b")}
+    assert required_hosts == {host: ["a", "new-b"] for host in ("a", "any", "new-b")}
     assert not (tmp_path / "hosts/s/credentials/verifier-secret").exists()
+
+
+async def test_standbys_of_release_0_7_become_required_with_the_next_change(tmp_path):
+    await run_rollex("init", tmp_path, *FLAGS, "--verifier=v", "--learner=v")
+    for host in "abv":
+        content = msgspec.json.encode(Voter(host, host != "v", ["v"]))
+        (tmp_path / "hosts" / host / "credentials/voter.json").write_bytes(content)
+    await run_rollex("host", "add", "v", "--verifier", "--config", tmp_path)
+    assert read_voters(tmp_path) == {h: Voter(h, h != "v", ["a", "b", "v"]) for h in "abv"}
 
 
 async def test_rotation_gives_the_hosts_of_release_0_6_their_own_credentials(tmp_path):

@@ -425,7 +425,7 @@ def install_certificate(
 def _add_standby_voter(config_path: Path, host: str) -> None:
     config, directory = load_config(config_path), get_host_directory(config_path, host)
     if Role.VERIFIER not in (roles := find_host_roles(config, directory)):
-        write_voter(directory, is_standby=True, is_required=False)
+        write_voter(directory, is_standby=True)
         roles.append(Role.VERIFIER)
         write_host_keys(config.credentials_directory, directory / "credentials", roles)
 
@@ -564,7 +564,7 @@ def _write_host(
         write_config_file(output_directory / CONFIG_FILE_NAME, text, values)
     write_host_keys(config.credentials_directory, output_directory / "credentials", roles)
     if is_named_verifier:
-        write_voter(output_directory, is_standby=is_standby, is_required=not is_standby)
+        write_voter(output_directory, is_standby=is_standby)
     if is_new:
         host_directory.parent.mkdir(exist_ok=True)
         rename_entry(output_directory, host_directory)

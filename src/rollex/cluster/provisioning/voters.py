@@ -20,10 +20,10 @@ FAULT_MASKING_VOTER_COUNT = 3
 DEFAULT_ROLES = [Role.VERIFIER, Role.LEARNER, Role.DASHBOARD]
 
 
-def write_voter(host_directory: Path, *, is_standby: bool, is_required: bool) -> None:
+def write_voter(host_directory: Path, *, is_standby: bool) -> None:
     """`update_voters` must follow, to complete `required_hosts` on every host."""
     host = host_directory.name
-    _store_voter(host_directory, Voter(host, is_standby, [host] if is_required else []))
+    _store_voter(host_directory, Voter(host, is_standby, [host]))
 
 
 def delete_voter(host_directory: Path) -> None:
@@ -46,7 +46,12 @@ def update_voters(host_directories: Sequence[Path]) -> None:
         if voter := _find_voter(directory):
             directories_by_cell.setdefault(load_config(directory).cell_index, {})[directory] = voter
     for voters in directories_by_cell.values():
-        hosts = [voter.host for voter in voters.values() if voter.host in voter.required_hosts]
+        # The file of a standby from 0.7.0 does not list it.
+        hosts = [
+            voter.host
+            for voter in voters.values()
+            if voter.is_standby or voter.host in voter.required_hosts
+        ]
         for directory, voter in voters.items():
             updated = Voter(voter.host, voter.is_standby, hosts)
             if updated != read_voter(directory / "credentials"):
