@@ -145,7 +145,7 @@ def add_host(
     is_gateway: Annotated[bool, typer.Option("--gateway", help="It runs a gateway.")] = False,
     is_verifier: Annotated[bool, typer.Option("--verifier", help="It runs a verifier.")] = False,
     is_standby: Annotated[
-        bool, typer.Option("--standby", help="It runs a verifier that takes only disputes.")
+        bool, typer.Option("--standby", help="It runs a verifier that takes only second votes.")
     ] = False,
     is_learner: Annotated[bool, typer.Option("--learner", help="It runs the learner.")] = False,
     is_dashboard: Annotated[
@@ -290,7 +290,7 @@ def _print_new_hosts(config_path: Path, roles_by_host: Mapping[str, Sequence[str
         roles_by_directory[directory] = [*roles, *[_STANDBY_ROLE_NAME] * is_standby]
     _print_hosts(roles_by_directory)
     if any(_STANDBY_ROLE_NAME in roles for roles in roles_by_directory.values()):
-        print("Start `rollex verifier` on the standbys too: three hosts outvote a faulty one.")
+        print("Start `rollex verifier` on the standbys too: a ban needs two hosts.")
 
 
 def _print_hosts(
