@@ -287,6 +287,9 @@ def _list_redundancy_problems(cell: CellStatus) -> Iterator[str]:
     leaders = (node for node in cell.nodes if node and node.role == "leader")
     if count := max((leader.lost_blob_count for leader in leaders), default=0):
         yield f"no store has a copy of {count} blobs, so acknowledged data is lost"
+    if cell.run is not None and cell.run.is_payload_loss_recent:
+        count = cell.run.lost_payload_count
+        yield f"{count} samples were rejected, since no store had their payloads"
     for node_index, node in enumerate(cell.nodes):
         if problem := _describe_missing_copies(node):
             yield f"node {node_index} {problem}"

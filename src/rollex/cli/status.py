@@ -186,6 +186,7 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
             }
         ),
         "samples": _format_counts(status.sample_counts),
+        "rejected for a lost payload": status.lost_payload_count or None,
         "trained by length": _format_length_yields(totals),
         "scores": _format_counts(totals.score_status_counts),
         "lost leases": _format_counts(totals.lost_lease_counts),

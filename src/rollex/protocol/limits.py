@@ -61,3 +61,7 @@ MAX_METRICS = 64
 # For an invite without `max_uses`. Each machine is a permanent record in the ledger's memory.
 DEFAULT_MAX_INVITE_USES = 200_000
 MAX_LEARNER_ERROR_LENGTH = 500
+# Health fails for this long after a sample was rejected because no store had its payload.
+LOST_PAYLOAD_REPORT_MS = 3_600_000
+# The detail of a verifier's error on such a sample.
+NO_PAYLOAD_DETAIL = "no payload"

@@ -20,7 +20,7 @@ _SUMMED_STATUS_FIELDS = (
     *("enrolled_worker_count", "online_worker_count", "banned_worker_count", "ban_count"),
     *("version_spread", "sample_counts", "verifier_count", "rescore_backlog", "audit_backlog"),
     *("pinned_bytes", "retained_bytes", "permanent_bytes", "closed_tasks", "worker_errors"),
-    *("voters", "blocked_check_count", "suspected_worker_count"),
+    *("voters", "blocked_check_count", "suspected_worker_count", "lost_payload_count"),
 )
 _SUMMED_STEP_FIELDS = ("token_count", "reward_sum", "zero_signal_count", "split_count")
 
@@ -39,6 +39,7 @@ def merge_statuses(statuses: Sequence[Status]) -> Status:
     merged.audit_pool = _merge_pools([status.audit_pool for status in statuses])
     merged.are_newcomers_limited = any(status.are_newcomers_limited for status in statuses)
     merged.are_samples_skipped = all(status.are_samples_skipped for status in statuses)
+    merged.is_payload_loss_recent = any(status.is_payload_loss_recent for status in statuses)
     merged.is_draining = any(status.is_draining for status in statuses)
     free_bytes = [status.free_bytes for status in statuses if status.free_bytes is not None]
     merged.free_bytes = min(free_bytes, default=None)

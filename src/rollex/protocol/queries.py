@@ -209,6 +209,10 @@ class Status(Struct):
     # Only in cell 0.
     learner_error: LearnerError | None = None
     abandoned_cell_indexes: list[int] = []
+    # The samples that are `rejected` because no store had their payloads.
+    lost_payload_count: int = 0
+    # Whether the last of them was within `LOST_PAYLOAD_REPORT_MS`.
+    is_payload_loss_recent: bool = False
 
 
 class GetStatus(Query[Status]):

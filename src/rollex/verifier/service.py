@@ -25,7 +25,11 @@ from rollex.ledger.client.samples import read_check_payloads, read_live_payloads
 from rollex.ledger.client.store_probe import StoreProbe
 from rollex.protocol.commands import Checks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import RollexError
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
+from rollex.protocol.limits import (
+    MAX_SAMPLES_PER_COMMAND,
+    NO_PAYLOAD_DETAIL,
+    SAMPLES_PER_SHORT_COMMAND,
+)
 from rollex.protocol.queries import RunView
 from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Sample
@@ -255,7 +259,7 @@ class _Verifier:
             if not (samples := [sample for sample, payload in pairs if payload is None]):
                 return
         for sample in samples:
-            self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
+            self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, NO_PAYLOAD_DETAIL))
 
     def _start_rescores(self, checks: Checks, samples: list[Sample], payloads: list[bytes]) -> None:
         assert self._rescore_slots is not None

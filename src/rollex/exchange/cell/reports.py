@@ -15,6 +15,7 @@ from rollex.exchange.cell.verification.checks import count_queued_rescores
 from rollex.exchange.cell.verification.delays import are_audits_stalled, describe_pool
 from rollex.exchange.cell.verification.probation import compute_probation_capacity
 from rollex.exchange.cell.verification.voters import describe_voters
+from rollex.protocol.limits import LOST_PAYLOAD_REPORT_MS
 from rollex.protocol.queries import (
     CountConsumedSamples,
     GetLeaderboard,
@@ -83,6 +84,9 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         voters=describe_voters(state),
         blocked_check_count=count_blocked_checks(state),
         suspected_worker_count=len(state.verification.suspicions),
+        lost_payload_count=state.lost_payload_count,
+        is_payload_loss_recent=state.lost_payload_count > 0
+        and state.time_ms - state.payload_lost_at_ms < LOST_PAYLOAD_REPORT_MS,
         is_draining=state.time_ms < state.drain_end_ms,
         rescore_pool=describe_pool(state, False),
         audit_pool=describe_pool(state, True),

@@ -296,6 +296,7 @@ def _remove_flagged_samples(state: CellState, claimed: list[Sample], request: Se
     for sample in claimed:
         if sample.sample_id in unreadable_ids:
             discard_sample(state, sample, REJECTED)
+            state.record_lost_payload()
         elif sample.sample_id in withheld_ids and not sample.is_reexecuted:
             _withhold_sample(state, sample)
         elif sample.sample_id in contested_ids:

@@ -20,6 +20,7 @@ from rollex.exchange.cell.verification.state import Check, Vote
 from rollex.exchange.cell.verification.trust import deduct_credit_at_stake
 from rollex.exchange.cell.verification.voters import record_disagreements
 from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.limits import NO_PAYLOAD_DETAIL
 from rollex.protocol.records import Ban, BanCause, UndecidedCause, UndecidedChecks
 from rollex.protocol.samples import Sample
 from rollex.protocol.scores import SCORE_STATUS_CODES
@@ -113,6 +114,8 @@ def end_undecided_check(
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
         is_fresh = state.is_fresh(sample)
         discard_sample(state, sample, REJECTED if is_fresh else EXPIRED, is_failure=is_fresh)
+        if is_fresh and {vote.detail for vote in check.votes} == {NO_PAYLOAD_DETAIL}:
+            state.record_lost_payload()
         if not is_audit and any(vote.outcome is Outcome.DOUBTFUL for vote in check.votes):
             # An irreproducible sample must cost more than a withheld one, though its reveal has
             # counted as a delivery.
