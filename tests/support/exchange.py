@@ -9,7 +9,11 @@ import msgspec
 from rollex.exchange.cell.batches.claims import list_claimed_samples
 from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.batches.whole_claims import describe_whole_claim
-from rollex.exchange.cell.scheduling.tasks import find_task_holder, iterate_waiting_groups
+from rollex.exchange.cell.scheduling.tasks import (
+    find_task_holder,
+    iterate_waiting_groups,
+    rebuild_offer_times,
+)
 from rollex.exchange.cell.scheduling.watches import SESSION_TIMEOUT_MS
 from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
@@ -260,6 +264,7 @@ class Harness:
         """Offer the reopened tasks to every worker, as 10 s later, with no other effect of time."""
         for group_id in self.state.scheduling.reopened_group_ids:
             self.state.scheduling.groups[group_id].opened_at_ms -= 10_000
+        rebuild_offer_times(self.state)
 
     def get_sample_state(self, lease):
         return self.state.samples[lease.sample_id].state

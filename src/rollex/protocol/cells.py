@@ -73,7 +73,7 @@ class RootView(Struct):
     cell_count: int
     task_schedule: TaskSchedule
     weight_updates: WeightUpdates
-    # That of the open step. None without `disk_limit_mb`.
+    # That of the open step. None for one cell without `disk_limit_mb`.
     step_deficit: StepDeficit | None = None
     # That of the root's latest problem weight, which `weight_updates` may not reach yet.
     weight_sequence: int = 0

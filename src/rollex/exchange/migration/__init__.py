@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from rollex.exchange.cell.scheduling.tasks import rebuild_offer_times
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.migration import (
@@ -63,6 +64,7 @@ def complete_format_6(state: State) -> State:
     state.root.first_recorded_step = state.root.version + 1
     cell = state.cell
     state.root.max_lag_start_step = max(_find_max_lag_start_step(cell), cell.raised_lag_start_step)
+    rebuild_offer_times(cell)
     return state
 
 

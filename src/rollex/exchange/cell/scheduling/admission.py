@@ -25,7 +25,12 @@ def find_admission_block(state: CellState) -> WaitReason | None:
     """Return why no new group may be opened now, if there is a reason."""
     settings = state.settings
     # A cell that has only some of the root's problem weights could draw a problem of weight 0.
-    if is_task_limit_reached(state) or state.problem_weights.sequence < state.root_weight_sequence:
+    if state.problem_weights.sequence < state.root_weight_sequence:
+        return WaitReason.LEARNER_BUSY
+    # The limit is this cell's share of a step, and no other cell may be left to supply the rest.
+    if is_task_limit_reached(state) and not (
+        is_step_overdue(state) and _is_step_short_of_tasks(state)
+    ):
         return WaitReason.LEARNER_BUSY
     if state.verification.is_behind:
         return WaitReason.VERIFIERS_BUSY

@@ -13,6 +13,7 @@ from rollex.exchange.cell.scheduling.state import Group, Session
 from rollex.exchange.cell.scheduling.tasks import (
     can_run_group,
     has_sets_without_tools,
+    list_offered_group_ids,
     open_group,
     take_open_task,
 )
@@ -76,9 +77,7 @@ class Offer:
 
     def list_groups(self, count: int) -> None:
         state, scheduling, limit = self._state, self._state.scheduling, count + _MAX_SKIPPED_GROUPS
-        reopened = self._select_groups(scheduling.reopened_group_ids, limit)
-        if scheduling.online_worker_count > 1:
-            reopened = [group for group in reopened if group.opened_at_ms <= state.time_ms]
+        reopened = self._select_groups(list_offered_group_ids(state), limit)
         overdue_at_ms = _compute_overdue_time_ms(state)
         self.overdue_groups = [group for group in reopened if group.opened_at_ms <= overdue_at_ms]
         self._groups = [group for group in reopened if group.opened_at_ms > overdue_at_ms]
@@ -96,8 +95,8 @@ class Offer:
 
     def lease_reopened_tasks(self, count: int) -> int:
         """For a demand that the gateway has drawn."""
-        reopened_ids = self._state.scheduling.reopened_group_ids
-        for group in self._select_groups(reopened_ids, count + _MAX_SKIPPED_GROUPS):
+        offered_ids = list_offered_group_ids(self._state)
+        for group in self._select_groups(offered_ids, count + _MAX_SKIPPED_GROUPS):
             if count and self._is_suitable(group, is_drawn=True):
                 count -= self._lease_from(group, count)
         return count

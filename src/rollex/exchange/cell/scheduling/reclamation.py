@@ -10,6 +10,7 @@ from rollex.exchange.cell.retention.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling.leases import list_old_leases, lose_lease
 from rollex.exchange.cell.scheduling.shares import is_borrowing, restrict_borrower
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
+from rollex.exchange.cell.scheduling.task_limit import compute_task_limit
 from rollex.exchange.cell.scheduling.throttling import is_reliable
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.samples import Sample
@@ -61,14 +62,25 @@ def reclaim_leases(
 
 
 def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bool:
-    """No spare task is admitted at `max_lag = 0` or the disk limit, so the step needs each one."""
     blocking_ms = max(_BLOCKING_FACTOR * state.scheduling.mean_lease_ms, _MIN_BLOCKING_MS)
     return (
-        (state.settings.max_lag == 0 or count_free_bytes(state) <= 0)
+        _needs_every_task(state)
         and state.time_ms - sample.leased_at_ms >= blocking_ms
         and sample.repeated_sample_id is None
         and sample.worker_id != requester.worker_id
         # Otherwise keys that never deliver could pass the task among themselves.
         and requester.acknowledged_count > 0
         and is_reliable(requester)
+    )
+
+
+def _needs_every_task(state: CellState) -> bool:
+    """Return whether admission has no spare group for the open step, and adds none as it waits."""
+    settings = state.settings
+    if settings.max_lag == 0 or count_free_bytes(state) <= 0:
+        return True
+    # The limit is fixed until the first step under the current settings has ended.
+    return (
+        not state.scheduling.task_limit
+        and compute_task_limit(state) < settings.min_batch_samples + settings.group_size
     )

@@ -211,3 +211,8 @@ class SchedulingState(Struct):
     overdue_cursor: int = 0
     # When the previous step had its last seal in any cell. No later lease could be part of it.
     final_seal_at_ms: int = 0
+
+    # Of `reopened_group_ids`, those whose offer has begun, in that order, and a heap of the times
+    # and IDs of the others. An entry is void if the group's `opened_at_ms` differs.
+    offered_group_ids: IdSet = {}
+    offer_times: list[tuple[int, int]] = []

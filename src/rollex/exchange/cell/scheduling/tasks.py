@@ -5,7 +5,8 @@ It keeps its seed however often it is reopened, so abandoning a lease never redr
 Its last holder may know that seed, and must not choose the next (journal/task-reissue.md).
 """
 
-from collections.abc import Iterator
+import heapq
+from collections.abc import Iterable, Iterator
 
 from rollex.exchange.cell.scheduling.problems import ProblemWeights
 from rollex.exchange.cell.scheduling.state import Group, Session
@@ -101,9 +102,34 @@ def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: 
     is_waiting = group.group_id in state.scheduling.reopened_group_ids
     if not (is_waiting and failure_weight >= 1):
         group.opened_at_ms = state.time_ms + _draw_reissue_delay_ms(state, group, task_id)
+        state.scheduling.offered_group_ids.pop(group.group_id, None)
+        heapq.heappush(state.scheduling.offer_times, (group.opened_at_ms, group.group_id))
     group.avoided_worker_id = worker_id
     state.scheduling.open_group_ids.pop(group.group_id, None)
     state.scheduling.reopened_group_ids[group.group_id] = None
+
+
+def list_offered_group_ids(state: CellState) -> Iterable[int]:
+    """Return the reopened groups that a demand sees. Those that still wait hide none of them."""
+    scheduling = state.scheduling
+    while scheduling.offer_times and scheduling.offer_times[0][0] <= state.time_ms:
+        offer_time_ms, group_id = heapq.heappop(scheduling.offer_times)
+        is_reopened = group_id in scheduling.reopened_group_ids
+        if is_reopened and scheduling.groups[group_id].opened_at_ms == offer_time_ms:
+            scheduling.offered_group_ids[group_id] = None
+    if scheduling.online_worker_count > 1:
+        return scheduling.offered_group_ids
+    return scheduling.reopened_group_ids
+
+
+def rebuild_offer_times(state: CellState) -> None:
+    """Derive `offer_times` from the reopened groups."""
+    scheduling = state.scheduling
+    scheduling.offered_group_ids = {}
+    scheduling.offer_times = sorted(
+        (scheduling.groups[group_id].opened_at_ms, group_id)
+        for group_id in scheduling.reopened_group_ids
+    )
 
 
 def finish_tasks(state: CellState, group: Group, count: int) -> None:
@@ -192,6 +218,7 @@ def _remove_open_task(state: CellState, group: Group, task_id: int) -> None:
     if not group.open_task_ids:
         state.scheduling.open_group_ids.pop(group.group_id, None)
         state.scheduling.reopened_group_ids.pop(group.group_id, None)
+        state.scheduling.offered_group_ids.pop(group.group_id, None)
 
 
 def _is_problem_faulty(state: CellState, group: Group) -> bool:

@@ -1,0 +1,82 @@
+"""An open step gets the tasks that it lacks, and a reopened task is offered to every demand."""
+
+import pytest
+
+from rollex.protocol import commands
+from rollex.protocol.messages import WaitReason
+from tests.support.exchange import Harness, check_invariants
+from tests.support.known_issues import mark_known_issue
+
+
+def deliver_all_tasks(harness, volunteer):
+    """Return the reason of the demand that got no lease."""
+    while (grant := volunteer.request_grant(8)).leases:
+        for lease in grant.leases:
+            volunteer.submit(lease)
+    harness.verify_all()
+    return grant.wait_reason
+
+
+@pytest.mark.parametrize("max_lag", [0, 1])
+def test_one_cell_fills_an_overdue_step_beyond_its_share(max_lag):
+    harness = Harness(min_batch_samples=64, max_batch_samples=64, max_lag=max_lag)
+    volunteer = harness.add_volunteer()
+    harness.epoch = harness.apply(commands.OpenSession(-1, harness.settings, cell_count=2)).epoch
+    scheduling = harness.state.scheduling
+    # As after a step of which the other cell supplied most, and in which the learner was down.
+    scheduling.task_limit, scheduling.last_consumed_count = 32, 6
+    scheduling.step_duration_ms, scheduling.training_ms = 2000, 3_600_000
+    assert deliver_all_tasks(harness, volunteer) is WaitReason.LEARNER_BUSY
+    assert harness.state.batches.complete_sample_count == 32
+    harness.advance_time(4)
+    assert deliver_all_tasks(harness, volunteer) is WaitReason.LEARNER_BUSY
+    assert harness.state.batches.complete_sample_count == 64
+
+
+def test_held_lease_does_not_stall_a_first_step_without_spare_tasks():
+    harness = Harness(min_batch_samples=16, max_batch_samples=16, max_lag=1)
+    holder, honest = harness.add_volunteer(), harness.add_volunteer()
+    held = holder.take_lease()
+    deliver_all_tasks(harness, honest)
+    harness.advance_time(4)
+    honest.request_grant(1)
+    harness.advance_time(6)
+    deliver_all_tasks(harness, honest)
+    assert harness.state.batches.complete_sample_count == 16
+    assert not harness.state.get_group(held.task_id).open_task_ids
+    check_invariants(harness.state)
+
+
+@pytest.mark.parametrize("is_drawn", [False, True])
+def test_groups_that_wait_for_their_offer_hide_no_offered_group(is_drawn):
+    harness = Harness()
+    decoy_holder, holder, honest = (harness.add_volunteer() for _ in range(3))
+    honest.submit_samples(4)
+    decoy_leases = decoy_holder.request_grant(20).leases
+    assert len(decoy_leases) == 20
+    lease = holder.take_lease()
+    # The decoys are reopened first, and draw delays of up to 5 s. The last task draws none.
+    scheduling = harness.state.scheduling
+    scheduling.mean_sample_ms = 5000
+    for decoy_lease in decoy_leases:
+        decoy_holder.release(decoy_lease)
+    scheduling.mean_sample_ms, scheduling.reissue_bound_zero_at_ms = 0, 0
+    holder.release(lease)
+    [granted] = honest.request_grant(1, is_drawn=is_drawn).leases
+    assert granted.task_id == lease.task_id
+    check_invariants(harness.state)
+
+
+@mark_known_issue("a reopened task becomes overdue, and free for any key, while it is queued")
+def test_backlog_of_reopened_tasks_does_not_pass_one_to_a_new_key():
+    harness = Harness()
+    decoy_holder, holder, receiver, honest = (harness.add_volunteer() for _ in range(4))
+    honest.submit_samples(4)
+    decoy_leases, lease = decoy_holder.request_grant(20).leases, holder.take_lease()
+    for decoy_lease in decoy_leases:
+        decoy_holder.release(decoy_lease)
+    holder.release(lease)
+    for _ in range(12):
+        harness.advance_time(1)
+        honest.submit_samples(1)
+    assert lease.task_id not in {each.task_id for each in receiver.request_grant(64).leases}
