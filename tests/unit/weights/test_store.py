@@ -366,7 +366,8 @@ async def test_cache_is_kept_if_deleting_it_would_not_make_room(
     snapshot, delta = chain.artifacts[:2]
     await cache.download_file(delta.file.index_digest)
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
-    await cache.download_file(snapshot.file.index_digest)
+    with pytest.raises(CacheFullError, match="the disk lacks"):
+        await cache.download_file(snapshot.file.index_digest)
     assert cache.get_download(delta.file.index_digest)
 
 

@@ -1,10 +1,29 @@
 """A cache directory, which its owner may delete at any time and may keep other files in."""
 
 import contextlib
+import errno
 import re
+from collections.abc import Iterator
 from pathlib import Path
 
+from rollex.protocol.errors import CorruptDataError
+
 _BLOCK_BYTES = 512
+# These say nothing about the file's content.
+_ENVIRONMENT_ERRNOS = frozenset(
+    {errno.ENOENT, errno.EACCES, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC}
+)
+
+
+@contextlib.contextmanager
+def detect_unreadable_file(path: Path) -> Iterator[None]:
+    """Raise `CorruptDataError` for a read error, such as that of a bad sector."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in _ENVIRONMENT_ERRNOS:
+            raise
+        raise CorruptDataError(f"cannot read {path}: {error.strerror}") from error
 
 
 class CacheDirectory:

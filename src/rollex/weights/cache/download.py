@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Self
 
 from rollex.protocol.blobs import compute_digest
+from rollex.weights.cache.directory import detect_unreadable_file
 from rollex.weights.cache.memory import SharedBuffer, copy_to_shared_buffer, read_to_shared_buffer
 from rollex.weights.format.index import FileIndex
 from rollex.weights.parallel import Buffer, Bytes, map_in_order, run_by_size
@@ -94,7 +95,7 @@ class DiskDownload(Download):
         return await asyncio.to_thread(self._read_chunks, chunks)
 
     def copy_to_memory(self, reused: SharedBuffer | None) -> SharedBuffer:
-        with self._file_lock:
+        with self._file_lock, detect_unreadable_file(self.path):
             return read_to_shared_buffer(self._file, self.index.size, reused)
 
     def release_memory(self) -> None:
@@ -104,7 +105,7 @@ class DiskDownload(Download):
 
     def _read_chunks(self, chunks: range) -> bytes:
         # Reading a hole through the mapping would raise SIGBUS on a full tmpfs.
-        with self._file_lock:
+        with self._file_lock, detect_unreadable_file(self.path):
             self._file.seek(self.index.get_offset(chunks.start))
             return self._file.read(self.index.count_bytes(chunks))
 

@@ -1,5 +1,6 @@
 """The files that a `WeightStore` has downloaded, within its cap."""
 
+import errno
 import math
 from collections.abc import Container
 
@@ -10,7 +11,7 @@ from rollex.weights.cache.storage import MemoryStorage
 
 
 class CacheFullError(RollexError):
-    """A file is larger than the cap."""
+    """A file is larger than the cap, or than the free disk space."""
 
 
 class DownloadCache:
@@ -23,6 +24,7 @@ class DownloadCache:
         # By index digest, oldest first. `_sizes` also has those of an earlier process.
         self._downloads: dict[bytes, Download] = {}
         self._sizes = storage.list_downloads()
+        self._is_disk_full = False
 
     def get_download(self, index_digest: bytes) -> Download | None:
         return self._downloads.get(index_digest)
@@ -55,7 +57,7 @@ class DownloadCache:
             is_resumed = self._sizes.pop(index_digest, None) is not None
             await self._evict_bytes(index.size)
             if not is_resumed:
-                await self._free_disk_space(index.size, index_digest)
+                _check_disk_space(await self._free_disk_space(index.size, index_digest))
             download = await self._storage.open_download(index_digest, index)
             self._downloads[index_digest] = download
             self._sizes[index_digest] = index.size
@@ -64,8 +66,16 @@ class DownloadCache:
     async def download_file(self, index_digest: bytes) -> Download:
         download = await self.open_download(index_digest)
         # The file is sparse, so another program may have taken its space since an earlier attempt.
-        await self._free_disk_space(download.count_missing_bytes(), index_digest)
-        await self._source.complete_download(download)
+        lacking_bytes = await self._free_disk_space(download.count_missing_bytes(), index_digest)
+        # Only a failed write proves that, since some file systems have no sparse files.
+        if self._is_disk_full:
+            _check_disk_space(lacking_bytes)
+        self._is_disk_full = False
+        try:
+            await self._source.complete_download(download)
+        except OSError as error:
+            self._is_disk_full = error.errno == errno.ENOSPC
+            raise
         return download
 
     def evict_downloads(self, retained_count: int, kept_digests: Container[bytes]) -> None:
@@ -85,25 +95,26 @@ class DownloadCache:
         self._sizes.pop(index_digest, None)
         self._storage.delete_download(index_digest)
 
-    async def _free_disk_space(self, byte_count: int, kept_digest: bytes) -> None:
+    async def _free_disk_space(self, byte_count: int, kept_digest: bytes) -> int:
         """Delete files other than `kept_digest` until the disk has `byte_count` bytes free.
 
-        Nothing is deleted if that cannot be reached.
+        If that cannot be reached, delete nothing and return how many bytes are lacking.
         """
         if (log := self._storage.log) is None or log.count_free_disk_bytes() >= byte_count:
-            return
+            return 0
         # A pending snapshot replaces older files, and must not be deleted before it exists.
         await log.wait_for_writes()
         # The space of a file is free only once no peer reads it, and on some file systems later.
         target_bytes = log.count_used_disk_bytes() + log.count_free_disk_bytes() - byte_count
         kept_bytes = self._sizes.get(kept_digest, byte_count) - byte_count
         if target_bytes < kept_bytes:
-            return
+            return kept_bytes - target_bytes
         evictable_digests = [digest for digest in self._sizes if digest != kept_digest]
         while evictable_digests and log.count_used_disk_bytes() > target_bytes:
             self.delete_download(evictable_digests.pop(0))
         while log.count_bytes() and log.count_used_disk_bytes() > target_bytes:
             log.delete_newest_file()
+        return 0
 
     async def _evict_bytes(self, byte_count: int) -> None:
         if byte_count > self._max_bytes:
@@ -118,3 +129,8 @@ class DownloadCache:
             self.delete_download(next(iter(self._sizes)))
         while log and self.count_free_bytes() < byte_count:
             log.delete_newest_file()
+
+
+def _check_disk_space(lacking_bytes: int) -> None:
+    if lacking_bytes:
+        raise CacheFullError(f"the disk lacks {lacking_bytes} bytes for the next file of weights")

@@ -1,5 +1,6 @@
 """Where a `WeightStore` keeps its bytes: versions in memory, and files in memory or on a disk."""
 
+import logging
 import re
 from pathlib import Path
 
@@ -13,6 +14,8 @@ from rollex.weights.cache.version_log import VersionLog
 from rollex.weights.format.delta import Delta
 from rollex.weights.format.index import FileIndex
 from rollex.weights.parallel import compute_weights_hash
+
+logger = logging.getLogger(__name__)
 
 _DOWNLOAD_NAME = re.compile(r"rollex-([0-9a-f]{64})\.download")
 # Release 0.4.0 leaves these behind.
@@ -88,11 +91,15 @@ class DiskStorage(SharedMemoryStorage):
 
     async def open_download(self, index_digest: bytes, index: FileIndex) -> Download:
         path = self._create_download_path(index_digest)
-        is_resumed = path.exists()
-        download = DiskDownload(index_digest, index, path)
-        if is_resumed:
-            await download.find_resumable_chunks()
-        return download
+        if path.exists():
+            download = DiskDownload(index_digest, index, path)
+            try:
+                await download.find_resumable_chunks()
+                return download
+            except CorruptDataError as error:
+                logger.warning("downloading the file again: %s", error)
+                self._directory.delete_file(path)
+        return DiskDownload(index_digest, index, self._create_download_path(index_digest))
 
     def delete_download(self, index_digest: bytes) -> None:
         self._directory.delete_file(self._create_download_path(index_digest))

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.manifests import Artifact, Weights
-from rollex.weights.cache.directory import CacheDirectory
+from rollex.weights.cache.directory import CacheDirectory, detect_unreadable_file
 from rollex.weights.cache.download import DiskDownload, Download, map_file
 from rollex.weights.cache.memory import SharedBuffer, create_shared_buffer, read_to_shared_buffer
 from rollex.weights.cache.saved_versions import SavedVersion
@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 _RETRY_VERSION_COUNT = 100
 # The log does not grow into this free space, which the outbox and the next download need.
 DISK_RESERVE_BYTES = 64 * 10**6
+_READ_BYTES = 2**20
 _SNAPSHOT_SUFFIX, _DELTA_SUFFIX = ".safetensors", ".delta"
 # A file's name has the version and the hash of the weights that it yields.
 _FILE_NAME = re.compile(r"rollex-(\d+)-([0-9a-f]{64})\.(safetensors|delta)")
@@ -84,10 +85,12 @@ class VersionLog:
     ) -> None:
         entries, size = self._entries, download.index.size
         if base is None or (entries and not entries[0].path.exists()):
+            free_bytes += self.count_bytes()
             self.clear()
         keys = [entry[:2] for entry in entries]
         if base is None:
-            self._add_download(weights, _SNAPSHOT_SUFFIX, download)
+            can_copy = size <= self._limit_free_bytes(free_bytes)
+            self._add_download(weights, _SNAPSHOT_SUFFIX, download, can_copy=can_copy)
         elif not entries:
             self._write_base(weights, [weights.buffer], len(weights.buffer), free_bytes)
         elif (base.version, base.weights_hash) in keys and weights.version > base.version:
@@ -154,13 +157,18 @@ class VersionLog:
         self._last_write = self._executor.submit(self._write_file, entry, blocks, replaced)
         return True
 
-    def _add_download(self, result: Artifact | Weights, suffix: str, download: Download) -> None:
+    def _add_download(
+        self, result: Artifact | Weights, suffix: str, download: Download, *, can_copy: bool = True
+    ) -> None:
         assert isinstance(download, DiskDownload)
         entry = self._add_entry(result, suffix, download.index.size)
         # A link, because Windows cannot rename a file that is mapped, and peers still read it.
         try:
             entry.path.hardlink_to(download.path)
         except OSError:
+            if not can_copy:
+                self._entries.pop()
+                return
             self._last_write = self._executor.submit(self._write_file, entry, [download.buffer], [])
         else:
             if suffix == _SNAPSHOT_SUFFIX:
@@ -225,10 +233,13 @@ def _rebuild_weights(
     """Return the result of `chain` or None, the count of intact entries, and the buffer."""
     for index, entry in enumerate(chain):
         try:
-            if index and buffer is not None:
-                buffer = _apply_delta(Delta(map_file(entry.path)), buffer)
-            else:
-                with entry.path.open("rb") as file:
+            with detect_unreadable_file(entry.path), entry.path.open("rb") as file:
+                if index and buffer is not None:
+                    # Through the mapping, a read error would be a SIGBUS.
+                    while file.read(_READ_BYTES):
+                        pass
+                    buffer = _apply_delta(Delta(map_file(entry.path)), buffer)
+                else:
                     buffer = read_to_shared_buffer(file, entry.size, buffer)
             if checks_each_step or entry is chain[-1]:
                 _check_hash(entry, compute_weights_hash(buffer))

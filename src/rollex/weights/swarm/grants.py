@@ -116,8 +116,8 @@ class GrantQueue:
         root.idle_at -= min(report.unused_byte_count, grant.byte_count) / root.bytes_per_s
         # A root that is faster than its stated rate gets more grants.
         root.idle_at = min(root.idle_at, now + root.outstanding_bytes / root.bytes_per_s)
-        if report.has_relay_failed:
-            member.relay_failed_at = now
+        if report.has_relay_failed and root.url:
+            member.relay_failure_times[root.url] = now
         if member in self._waiting:
             self._queue_member(member)
         else:
@@ -165,10 +165,11 @@ class GrantQueue:
             *_, number, member = heapq.heappop(self._heap)
             if self._waiting.get(member) != number or member in self._grants:
                 continue
-            if now < member.relay_failed_at + _RELAY_RETRY_S:
+            if member.relay_failure_times:
                 # If it is passed over, the next ranking brings it back.
-                is_free = self._roots[0].idle_at < now + _RANK_LIFETIME_S + _MAX_BACKLOG_S
-                roots = [self._roots[0]] * is_free
+                roots = _exclude_failed_relays(roots, member, now) or _exclude_failed_relays(
+                    self._list_free_roots(now + _RANK_LIFETIME_S), member, now
+                )
             if roots and (artifact := self._catalog.artifacts.get(member.index_digest or b"")):
                 del self._waiting[member]
                 self._send_grant(member, artifact, max(roots, key=lambda root: root.bytes_per_s))
@@ -199,8 +200,9 @@ class GrantQueue:
         )
         if (member := self.joins.find_due_member(candidates, now)) is None:
             return
-        if now < member.relay_failed_at + _RELAY_RETRY_S:
-            roots = [self._roots[0]]
+        roots = _exclude_failed_relays(roots, member, now) or [
+            min(_exclude_failed_relays(self._roots, member, now), key=lambda root: root.idle_at)
+        ]
         del self._waiting[member]
         root = max(roots, key=lambda root: root.bytes_per_s)
         self._send_grant(member, artifacts[member.index_digest or b""], root, is_reserved=True)
@@ -245,6 +247,11 @@ class GrantQueue:
         if artifact.base_version is None:
             return Priority.BULK
         return Priority.NEWEST if artifact is self._catalog.newest_delta else Priority.CATCH_UP
+
+
+def _exclude_failed_relays(roots: Iterable[Root], member: Member, now: float) -> list[Root]:
+    times = member.relay_failure_times
+    return [root for root in roots if now >= times.get(root.url, -math.inf) + _RELAY_RETRY_S]
 
 
 def _can_spread(member: Member) -> bool:

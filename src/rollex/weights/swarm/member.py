@@ -1,6 +1,5 @@
 """What the tracker knows of one connected worker, and of the links between workers."""
 
-import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum
@@ -83,7 +82,8 @@ class Member:
     index_digest: bytes | None = None
     started_at: float = 0.0
     granted_bytes: dict[bytes, int] = field(default_factory=dict)
-    relay_failed_at: float = -math.inf
+    # By URL, when it last reported that relay as failed.
+    relay_failure_times: dict[str, float] = field(default_factory=dict)
 
     @property
     def reported_slot_count(self) -> int:

@@ -34,7 +34,7 @@ from rollex.weights.swarm.server import (
     MAX_STREAMS_PER_PROCESS,
     ChunkServer,
 )
-from rollex.weights.swarm.transport import HttpTransport, RelayCycleError
+from rollex.weights.swarm.transport import HttpTransport
 
 logger = logging.getLogger(__name__)
 
@@ -109,7 +109,7 @@ class FailoverSource(ChunkSource):
                 self._demote_source(source, error)
         try:
             return await call(last)
-        except RelayCycleError as error:
+        except RollexError as error:
             raise refusal or error from None
 
     def _demote_source(self, source: HttpSource, error: RollexError) -> None:

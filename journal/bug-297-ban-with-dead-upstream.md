@@ -1,0 +1,13 @@
+# A ban did not end a download while one upstream was down
+
+**Found by** an independent model tester of weight delivery.
+
+**How it showed.** A banned worker's stream from a relay was still running after 40 s.
+
+**Cause.** The relay dropped the live gateway's refusal when the last upstream did not answer, and continued without a check.
+
+**Fix.** A refusal stands whenever no upstream has accepted.
+
+**Cost.** If one cell's gateways are all down, another cell's refusal ends the streams of its workers.
+
+**Tests.** `test_refusal_holds_while_another_upstream_is_down`.
