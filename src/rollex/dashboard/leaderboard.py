@@ -63,7 +63,9 @@ class Leaderboard:
 
 
 def build_leaderboard(accounts_by_cell: Sequence[Sequence[Account]]) -> Leaderboard:
-    return Leaderboard(map(AccountRow.from_account, merge_accounts(accounts_by_cell)))
+    """An imported account's name is private until one of its machines has joined."""
+    accounts = (account for account in merge_accounts(accounts_by_cell) if account.worker_ids)
+    return Leaderboard(map(AccountRow.from_account, accounts))
 
 
 async def read_accounts(cell: CellClients) -> list[Account]:

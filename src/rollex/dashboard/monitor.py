@@ -30,6 +30,8 @@ from rollex.protocol.samples import SampleState
 POLL_INTERVAL_S = 2.0
 DOCUMENT_LIFETIME_S = 1.0
 READ_TIMEOUT_S = 3.0
+# Above two polls that each wait for a node that does not answer, and the interval between them.
+MAX_STATUS_AGE_S = 15.0
 _SAMPLE_READ_TIMEOUT_S = 60.0
 SHOWN_SAMPLE_COUNT = 8
 MAX_SHOWN_TEXT_LENGTH = 400
@@ -90,6 +92,7 @@ class Monitor:
         self._sample_refresh: asyncio.Task[None] | None = None
         # When `status`, and the status in `_sections`, were read.
         self._polled_at_s = self._refreshed_at_s = time.monotonic()
+        self._poll_started_at_s = self._polled_at_s
         self._has_refresh_failed = False
 
     async def run(self) -> None:
@@ -98,8 +101,9 @@ class Monitor:
             tasks.create_task(self._follow_accounts())
             tasks.create_task(self._follow_documents(has_new_status))
             while True:
+                started_at_s = time.monotonic()
                 self.status = await get_cluster_status(self._clients)
-                self._polled_at_s = time.monotonic()
+                self._poll_started_at_s, self._polled_at_s = started_at_s, time.monotonic()
                 has_new_status.set()
                 await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -111,7 +115,8 @@ class Monitor:
         root = status.cells[0]
         if root.run is None or root.quorum_problem:
             return "no quorum"
-        if self._has_refresh_failed:
+        age_s = time.monotonic() - self._poll_started_at_s
+        if self._has_refresh_failed or age_s > MAX_STATUS_AGE_S:
             return "out of date"
         if root.run.version is None:
             return "waiting for version 0"
@@ -119,7 +124,11 @@ class Monitor:
             return "stalled"
         if status.no_signal_cause:
             return "no reward signal"
-        return "degraded" if status.find_cell_problems() else "live"
+        if status.find_cell_problems():
+            return "degraded"
+        nodes = [node for index in status.runs_by_cell for node in status.cells[index].nodes]
+        is_node_down = any(node is None or node.is_store_silent for node in nodes)
+        return "ledger node down" if is_node_down else "live"
 
     def find_accounts(self, prefix: str, page_index: int) -> dict[str, Any]:
         page = {"state": self.describe_state(), **_create_unread_page()}

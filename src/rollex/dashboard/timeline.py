@@ -74,7 +74,12 @@ def summarize_supply(status: Status, steps: Sequence[StepSummary]) -> dict[str, 
 def build_learning_series(
     history: Sequence[HistoryPoint], steps: Sequence[StepSummary]
 ) -> list[dict[str, Any]]:
-    earlier = [point.step for point in history if point.step.version < steps[0].version]
+    """A point of `history` repeats each metric until the next measurement, which is not charted."""
+    earlier: list[StepSummary] = []
+    charted: dict[str, float] = {}
+    for step in (point.step for point in history if point.step.version < steps[0].version):
+        earlier.append(replace(step, metrics=dict(sorted(step.metrics.items() - charted.items()))))
+        charted = step.metrics
     return [
         {
             "version": step.version,

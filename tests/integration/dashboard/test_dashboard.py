@@ -103,8 +103,11 @@ async def test_the_page_is_live_self_contained_and_shows_markup_as_text(page, tm
         await page.fill("#token", "wrong")
         await page.click("text=Sign in")
         await expect(page.locator("#connection")).to_have_text("wrong admin token")
+        await page.reload()
+        await expect(page.locator("#connection")).to_have_text("waiting for version 0")
 
         await page.goto(f"{url}#token={load_admin_token(cluster.config)}")
+        await expect(page.locator("#sign-in")).to_be_hidden()
         await expect(page.locator("#connection")).to_have_text("waiting for version 0")
         assert page.url == url
         await start_worker(cluster, NAME, ACCOUNT)
@@ -123,11 +126,15 @@ async def test_the_page_is_live_self_contained_and_shows_markup_as_text(page, tm
         assert await page.locator("#injected").count() == 0
         assert not re.search("NaN|undefined|Infinity", await page.content())
 
-        for name in ("ledger-0", "ledger-1"):
-            await cluster.stop_process(name)
+        await cluster.stop_process("ledger-0")
+        await expect(page.locator("#notice")).to_contain_text("A ledger node or its store")
+        await cluster.stop_process("ledger-1")
         await expect(page.locator("#connection")).to_have_text("no quorum")
         await expect(page.locator("#nodes")).to_contain_text("ledger 0 · unreachable")
         await expect(page.locator("#bans")).to_contain_text(REASON)
+        await cluster.stop_process("dashboard")
+        await expect(page.locator("#nodes")).to_be_empty()
+        await expect(page.locator("#supply")).to_contain_text("Last stepunknown")
         assert errors == []
         assert [
             requested_url for requested_url in requested_urls if not requested_url.startswith(url)

@@ -1,4 +1,4 @@
-from rollex.dashboard.leaderboard import PAGE_SIZE, AccountRow, Leaderboard
+from rollex.dashboard.leaderboard import PAGE_SIZE, AccountRow, Leaderboard, build_leaderboard
 from rollex.protocol.records import Account
 from tests.support.exchange import Harness
 
@@ -19,3 +19,12 @@ def test_name_that_may_be_a_host_name_is_not_published():
     accounts = [*harness.state.accounts.values(), Account("bo", []), Account("bos-laptop#7", [])]
     names = [AccountRow.from_account(account).account for account in accounts]
     assert names == ["ana#0", "bo", "volunteer#7"]
+
+
+def test_imported_account_cannot_be_found_before_it_joins():
+    harness = Harness()
+    for name in ("a@example.org", "ana"):
+        harness.import_account(name, 1)
+    harness.add_volunteer(account="ana")
+    rows, row_count = build_leaderboard([[*harness.state.accounts.values()]]).find_page("a", 0)
+    assert ([row.account for row in rows], row_count) == (["ana"], 1)

@@ -5,6 +5,7 @@ import pytest
 from rollex.dashboard import timeline
 from rollex.protocol.queries import GetHistory, GetStatus, ListSteps
 from tests.support.exchange import Harness
+from tests.support.known_issues import mark_known_issue
 
 
 def test_history_covers_a_long_run_in_bounded_space():
@@ -56,3 +57,25 @@ def test_backlog_of_a_stall_stays_in_the_history():
         harness.publish(version_count)
         history = peaks.apply_to_history(harness.exchange.query(GetHistory()))
         assert [point.rescore_backlog for point in history if point.rescore_backlog] == [2]
+
+
+def test_learning_series_repeats_no_measurement():
+    harness = Harness()
+    for accuracy in (0.25, 0.5):
+        harness.state.batches.latest_metrics["accuracy"] = accuracy
+        harness.publish(20)
+    harness.publish(600)
+    history, steps = map(harness.exchange.query, (GetHistory(), ListSteps()))
+    series = timeline.build_learning_series(history, steps)
+    assert [point["metrics"]["accuracy"] for point in series if point["metrics"]] == [0.25, 0.5]
+
+
+@mark_known_issue("only the dashboard's memory has the peaks of the backlog")
+def test_backlog_peak_outlasts_a_restart_of_the_dashboard():
+    harness = Harness()
+    harness.add_volunteer().submit_samples(2)
+    harness.advance_time(5)
+    harness.verify_all()
+    harness.publish()
+    history = timeline.BacklogPeaks().apply_to_history(harness.exchange.query(GetHistory()))
+    assert history[-1].rescore_backlog == 2

@@ -47,7 +47,10 @@ async function fetchDocument(path) {
   return response.json();
 }
 
+let isTokenWrong = false;
+
 async function refreshPage() {
+  const token = sessionStorage.getItem("token");
   let accounts, overview;
   try {
     [accounts, overview] = await Promise.all([leaderboard.refresh(), fetchDocument("api/overview")]);
@@ -60,9 +63,12 @@ async function refreshPage() {
   getElement("leaderboard-section").hidden = accounts === null;
   if (overview === null) {
     showState(accounts?.state ?? "sign in");
-    if (sessionStorage.getItem("token")) showBadge("wrong admin token");
+    isTokenWrong ||= token !== null;
+    if (sessionStorage.getItem("token") === token) sessionStorage.removeItem("token");
+    if (isTokenWrong) showBadge("wrong admin token");
     return;
   }
+  isTokenWrong = false;
   renderOverview(overview);
   await bans.refresh().catch(() => showState("disconnected"));
 }
@@ -71,14 +77,23 @@ function showBadge(state) {
   Object.assign(getElement("connection"), { className: `badge ${STATE_CLASSES[state] ?? "bad"}`, textContent: state });
 }
 
+// These would claim something about the present.
+function hideCurrentValues() {
+  getElement("nodes").replaceChildren();
+  const lastStep = getElement("supply").querySelector("strong");
+  if (lastStep) lastStep.textContent = "unknown";
+}
+
 function showState(state, cause, cellProblems = {}, dataAge = null, voterProblems = []) {
   showBadge(state);
-  const ageNotice = dataAge === null ? "The figures below may be out of date." : `The figures below are ${formatDuration(dataAge)} old.`;
+  if (state === "disconnected") hideCurrentValues();
+  const ageNotice = dataAge === null || dataAge < 1 ? "The figures below may be out of date." : `The figures below are ${formatDuration(dataAge)} old.`;
   const notices = {
     disconnected: "The dashboard does not answer. The figures below are out of date.",
     "no quorum": `The ledger has no quorum, so no sample is accepted. ${ageNotice}`,
     "out of date": `The dashboard cannot read the ledger. ${ageNotice}`,
     degraded: "Training continues without some cells, which count below as they were last read.",
+    "ledger node down": "A ledger node or its store does not answer. The loss of another would stop training.",
     stalled: "Training has stalled.",
     "no reward signal": "Steps continue, but the model does not learn.",
   };
@@ -223,7 +238,7 @@ const bans = new PagedTable(getElement("bans"), {
   getEmptyText: () => "Nobody is banned.",
   columns: [
     ["Worker", "number", (ban) => ban.worker_id],
-    ["Account", "label", (ban) => ban.account],
+    ["Account", "", (ban) => ban.account],
     ["Cause", "label", (ban) => ban.cause.replace("_", " ") + (ban.is_lifted ? " (lifted)" : "")],
     ["Evidence", "", (ban) => (ban.evidence_sample_id ? `sample ${ban.evidence_sample_id}: ` : "") + ban.detail],
     ["At version", "number", (ban) => ban.version + (ban.is_from_earlier_run ? " (earlier run)" : "")],

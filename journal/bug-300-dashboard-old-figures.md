@@ -1,0 +1,15 @@
+# The dashboard showed old figures as live
+
+**Found by** an independent model tester of the dashboard, in Chromium.
+
+**How it showed.** After a pause of its process it showed "live" over an old version. Badges stayed green while it was down, one dead ledger node gave no notice, and the chart repeated version 0's accuracy for later versions.
+
+**Cause.** The state ignored the age of its last read and single nodes, and the page kept its last badges. A history point holds the latest value of each metric, and each was charted as a measurement.
+
+**Fix.** A read that began over 15 s ago is "out of date", a dead node has a state and a notice, and a page without an answer drops its badges. A repeated value is not charted. The notice stays in view, a reload forgets a wrong token, and account names wrap.
+
+**Still open.** The peaks of the backlog chart are lost at a restart. The ledger would have to record them.
+
+**Cost.** In the thinned part of the history, a measurement equal to the one before it is not charted.
+
+**Tests.** `tests/unit/dashboard/test_monitor.py`, `test_learning_series_repeats_no_measurement`, and the browser test. Expected failure: `test_backlog_peak_outlasts_a_restart_of_the_dashboard`.
