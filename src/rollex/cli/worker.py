@@ -115,6 +115,7 @@ def run_worker(
     Flags are remembered, so later starts need only `rollex worker`.
     """
     if context.invoked_subcommand is not None:
+        _refuse_ignored_flags(context)
         # `--data-dir` means the same before and after the subcommand.
         context.default_map = {context.invoked_subcommand: {"data_directory": data_directory}}
         return
@@ -123,6 +124,22 @@ def run_worker(
     run_volunteer(
         data_directory, invite, _collect_flags(context.params), resets_settings=reset_settings
     )
+
+
+def _refuse_ignored_flags(context: typer.Context) -> None:
+    """Of the subcommands, only `set` reads a setting that precedes it."""
+    from rollex.worker.settings import Settings
+
+    used_names = {"data_directory"}
+    if context.invoked_subcommand == "set":
+        used_names.update(Settings.__struct_fields__)
+    for parameter in context.command.params:
+        source = context.get_parameter_source(parameter.name or "")
+        if source and source.name == "COMMANDLINE" and parameter.name not in used_names:
+            raise typer.BadParameter(
+                f"`worker {context.invoked_subcommand}` does not take {parameter.opts[0]}; "
+                "pass it to `rollex worker` alone, or store a limit with `rollex worker set`"
+            )
 
 
 def _collect_flags(parameters: dict[str, Any]) -> dict[str, object]:

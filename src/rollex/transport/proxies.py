@@ -37,6 +37,9 @@ def find_proxy(url: str, *, is_relay: bool = False) -> URL | None:
         proxy = URL(proxies[key] if "://" in proxies[key] else f"http://{proxies[key]}")
     except ValueError:
         raise UnavailableError(INVALID_URL_DETAIL) from None
+    # An unescaped / ? or # ends the host early, and the rest of the password would be logged.
+    if "@" in proxy.path_qs + proxy.fragment:
+        raise UnavailableError(INVALID_URL_DETAIL)
     if key == "socks" or proxy.scheme not in ("http", "https"):
         kind = "SOCKS" if key == "socks" or proxy.scheme.startswith("socks") else "non-HTTP"
         raise UnavailableError(

@@ -14,7 +14,7 @@ import msgspec
 
 from rollex.protocol.errors import RollexError
 from rollex.worker import supervisor
-from rollex.worker.files import is_data_directory_locked, replace_file, sync_directory
+from rollex.worker.files import is_data_directory_locked, sync_directory, update_small_file
 from rollex.worker.status import Status
 
 PAUSE_FILE_NAME = "paused"
@@ -23,6 +23,7 @@ ERROR_FILE_NAME = "rollex-error.txt"
 STOP_TIMEOUT_S = 60.0
 STATUS_FORMAT: Final = 1
 STATUS_INTERVAL_S = 2.0
+MAX_STATUS_AGE_S = 10.0
 
 
 class _StatusFile(msgspec.Struct):
@@ -88,9 +89,15 @@ def read_status(directory: Path) -> Status:
             message += f"; the last one exited because {error_text}"
         raise RollexError(message)
     try:
-        content = msgspec.json.decode((directory / STATUS_FILE_NAME).read_bytes(), type=_StatusFile)
+        path = directory / STATUS_FILE_NAME
+        age_s = time.time() - path.stat().st_mtime
+        content = msgspec.json.decode(path.read_bytes(), type=_StatusFile)
     except (OSError, msgspec.DecodeError) as error:
         raise RollexError(f"the worker in {directory} has reported no status: {error}") from error
+    if age_s > MAX_STATUS_AGE_S:
+        content.status.activity = (
+            f"unknown; the worker has reported nothing for {age_s:.0f} s, so the figures are old"
+        )
     return content.status
 
 
@@ -98,7 +105,7 @@ async def publish_status(directory: Path, get_status: Callable[[], Status]) -> N
     path = directory / STATUS_FILE_NAME
     while True:
         data = msgspec.json.encode(_StatusFile(STATUS_FORMAT, get_status()))
-        # On Windows a reader blocks the replacement; the next one succeeds.
+        # `read_status` reports a file that stays old.
         with contextlib.suppress(OSError):
-            await asyncio.to_thread(replace_file, path, data, is_durable=False)
+            await asyncio.to_thread(update_small_file, path, data, is_durable=False)
         await asyncio.sleep(STATUS_INTERVAL_S)

@@ -18,6 +18,7 @@ from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.limits import Natural
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, decode_problems
+from rollex.weights.cache.directory import detect_unreadable_file
 from rollex.worker.disk import TrustState
 from rollex.worker.files import sync_directory, update_small_file
 from rollex.worker.submission import Submission
@@ -247,9 +248,16 @@ def read_policy_file(directory: Path, file: StoredFile) -> bytes | None:
 
 def _read_record(path: Path, decoder: "msgspec.msgpack.Decoder[T]") -> T | None:
     try:
-        return decode_record(decoder, path.read_bytes())
+        with detect_unreadable_file(path):
+            data = path.read_bytes()
     except FileNotFoundError:
         return None
+    except CorruptDataError as error:
+        # The file stays, since the next start may be able to read it.
+        logger.warning("continuing without a file: %s", error)
+        return None
+    try:
+        return decode_record(decoder, data)
     except CorruptDataError as error:
         logger.warning("discarding %s: %s", path, error)
         path.unlink()

@@ -146,7 +146,7 @@ async def _check_plugins(directory: Path, run: RunDescription) -> AsyncIterator[
     yield Finding("determinism", True, f"policy {run.policy.name!r} {result}")
     sample_count = None if has_sample else options.slot_count * count_slots(runner)
     yield Finding("engine", True, describe_engine(runner.device_name, options, sample_count))
-    yield await _check_scoring(run)
+    yield await _check_scoring(run, settings)
     for finding in tool_findings:
         yield finding
 
@@ -160,12 +160,14 @@ async def _check_tools(
     return Finding("tools", True, f"runs {', '.join(repr(spec.name) for spec in run.tools)}")
 
 
-async def _check_scoring(run: RunDescription) -> Finding:
+async def _check_scoring(run: RunDescription, settings: Settings) -> Finding:
     try:
         options = PoolOptions(device=None)
         runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, options)
     except RollexError as error:
         return Finding("scoring", True, f"left to the operator, because {error}")
     await runner.close()
+    if runner.runs_code and not settings.run_code:
+        return Finding("scoring", True, "left to the operator, because of --no-run-code")
     behavior = "runs generated code in a sandbox" if runner.runs_code else "runs no generated code"
     return Finding("scoring", True, f"environment {run.environment.name!r} {behavior}")

@@ -27,17 +27,18 @@ def replace_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
         sync_directory(path.parent)
 
 
-def update_small_file(path: Path, data: bytes) -> None:
-    """Replace it durably, or else overwrite it, which on most file systems needs no free space."""
+def update_small_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
+    """Replace it, or else overwrite it, which on most file systems needs no free space."""
     try:
-        replace_file(path, data)
+        replace_file(path, data, is_durable=is_durable)
     except OSError:
         if not path.exists():
             raise
         with path.open("r+b") as file:
             file.write(data)
             file.truncate()
-            os.fsync(file.fileno())
+            if is_durable:
+                os.fsync(file.fileno())
 
 
 def sync_directory(path: Path) -> None:

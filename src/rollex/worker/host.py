@@ -35,14 +35,22 @@ def lower_priority() -> None:
                 Path("/proc/self/autogroup").write_text(str(_LOWEST_NICENESS))
 
 
-def measure_memory_bytes() -> int:
+def measure_memory_bytes(*, counts_sandbox: bool = True) -> int:
     """Where the system tells, pages that the worker's processes share are counted once."""
 
     def measure_process(process: psutil.Process) -> int:
+        if not counts_sandbox and _is_sandboxed(process):
+            return 0
         usage = process.memory_full_info() if sys.platform == "linux" else process.memory_info()
         return getattr(usage, "pss", usage.rss)
 
     return int(_sum_over_own_processes(measure_process))
+
+
+def _is_sandboxed(process: psutil.Process) -> bool:
+    # The worker itself may run under bubblewrap.
+    own_parents = psutil.Process().parents()
+    return any(each.name() == "bwrap" and each not in own_parents for each in process.parents())
 
 
 def _sum_over_own_processes(measure: Callable[[psutil.Process], float]) -> float:
@@ -74,12 +82,14 @@ class PausePolicy:
 
     def find_pause_reason(self) -> str | None:
         """Blocks while it measures the machine."""
+        # `localtime` keeps the time zone of its first call. Windows has no `tzset`.
+        if hasattr(time, "tzset"):
+            time.tzset()
         now, local_time, settings = time.monotonic(), time.localtime(), self._settings
         if self._measured_at is None or now - self._measured_at >= MEASUREMENT_INTERVAL_S:
             self._measure_machine(now)
         byte_count = self.downloads.update_count()
         if (max_gb := settings.max_download_gb_per_month) and byte_count >= max_gb * 1e9:
-            self.downloads.save_count()
             return f"downloads have reached --max-download-gb-per-month {max_gb:g} until next month"
         if self._pause_path.exists():
             return "run `rollex worker resume` to continue"

@@ -119,6 +119,8 @@ class Reserver:
         # That of new reservations, and the time at which those of lower versions should end.
         self._version: int | None = None
         self._switch_at = -math.inf
+        # The value of `_version` before its last change. No lower version is still loaded.
+        self._replaced_version: int | None = None
         # By sample ID: the leases that may need more tokens, and those whose seeds are awaited.
         self._partial: dict[int, Assignment] = {}
         self._unconfirmed: dict[int, Assignment] = {}
@@ -162,7 +164,8 @@ class Reserver:
             self._progress.tokens_per_s,
         )
         if version != self._version:
-            self.lease_version, self._version = self._version, version
+            self.lease_version = self._replaced_version = self._version
+            self._version = version
             self._switch_at = now + (old_count / tokens_per_s if tokens_per_s else 0)
         # A lease takes one round trip to arrive, and its tokens on the new version another.
         due_at = self._switch_at - 2 * latency_s
@@ -258,7 +261,7 @@ class Reserver:
 
         job = assignment.job
         segments = job.reservations
-        if segments[-1].version < version:
+        if segments[-1].version == self._replaced_version != version:
             segments = extend(segments, segments[-1].version, switch_position)
         segments = extend(segments, version, max(token_count, count_tokens(segments) + 1))
         if segments != job.reservations:

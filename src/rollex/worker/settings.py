@@ -14,7 +14,7 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import DEFAULT_WORKER_NAME, Name
 from rollex.subprocesses import count_usable_cores
 from rollex.weights.swarm.pacing import BYTES_PER_MBIT
-from rollex.worker.files import replace_file
+from rollex.worker.files import update_small_file
 from rollex.worker.hours import parse_hours
 from rollex.worker.supervisor import SETTINGS_FILE_NAME
 
@@ -115,7 +115,10 @@ def save_flags(directory: Path, flags: dict[str, object]) -> None:
     data = msgspec.json.format(msgspec.json.encode(_SettingsFile(1, flags))) + b"\n"
     # A start with no new flags must work on a full disk.
     if not path.exists() or path.read_bytes() != data:
-        replace_file(path, data)
+        try:
+            update_small_file(path, data)
+        except OSError as error:
+            raise ConfigError(f"cannot write {path}: {error.strerror}") from error
 
 
 def change_settings(

@@ -108,6 +108,7 @@ class StatusTracker(Observer):
         self._status = Status()
         # Returns the version that is being downloaded and the share received.
         self.get_download_progress: Callable[[], tuple[int, float] | None] = lambda: None
+        self.get_storage_error: Callable[[], str] = lambda: ""
         self._pause_reason: str | None = None
         # What the worker awaits while it has no session.
         self._offline_activity: str | None = "connecting"
@@ -281,7 +282,9 @@ class StatusTracker(Observer):
             activity = _LOSS_THROTTLE_DESCRIPTION
         else:
             activity = _WAIT_DESCRIPTIONS[reason] if reason else "waiting for a lease"
-        if progress := self.get_download_progress():
+        if storage_error := self.get_storage_error():
+            activity += f"; {storage_error}"
+        elif progress := self.get_download_progress():
             activity += f"; downloading version {progress[0]} ({progress[1]:.0%})"
         return activity
 

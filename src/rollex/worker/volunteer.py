@@ -44,7 +44,7 @@ from rollex.worker.host import (
 from rollex.worker.identity import IDENTITY_FILE_NAME, open_identity, resolve_invite
 from rollex.worker.link import WebSocketLink
 from rollex.worker.options import WorkerOptions
-from rollex.worker.quota import MonthlyQuota
+from rollex.worker.quota import MAX_UNSAVED_BYTES, MonthlyQuota
 from rollex.worker.settings import (
     IN_PLACE_SETTINGS,
     Settings,
@@ -137,6 +137,10 @@ async def _start_engines(
 
 class _MemoryLimitError(Exception):
     """The worker's processes together exceed `max_memory_mb`."""
+
+
+class _SandboxMemoryError(_MemoryLimitError):
+    """They would not exceed it without the generated programs that are running."""
 
 
 def run_volunteer(
@@ -239,13 +243,22 @@ class _Volunteer:
             ThreadPoolExecutor(1) as pause_executor,
         ):
             stop_task = asyncio.create_task(self._watch_stop_file(discard_closed_outputs))
+            save_task = asyncio.create_task(self._save_download_count())
             try:
                 await self._run_workers(pause_executor)
             finally:
                 stop_task.cancel()
+                save_task.cancel()
                 pause_executor.shutdown()
                 self._pause_policy.downloads.update_count()
                 self._pause_policy.downloads.save_count()
+
+    async def _save_download_count(self) -> None:
+        """In a task of its own, so that a slow disk delays no limit."""
+        while True:
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+            min_bytes = 1 if self._download_meter.is_paused else MAX_UNSAVED_BYTES
+            await asyncio.to_thread(self._pause_policy.downloads.save_count, min_bytes)
 
     async def _watch_stop_file(self, discard_closed_outputs: Callable[[], None]) -> None:
         while not (self._directory / STOP_FILE_NAME).exists():
@@ -386,13 +399,18 @@ class _Volunteer:
                 gc.collect()
                 used_mb = await asyncio.to_thread(measure_memory_bytes) // 10**6
             if used_mb > limit_mb:
-                raise _MemoryLimitError(f"{used_mb} MB in use exceed --max-memory-mb {limit_mb}")
+                own_bytes = await asyncio.to_thread(measure_memory_bytes, counts_sandbox=False)
+                is_sandbox_excess = self._settings.run_code and own_bytes // 10**6 <= limit_mb
+                error_type = _SandboxMemoryError if is_sandbox_excess else _MemoryLimitError
+                raise error_type(f"{used_mb} MB in use exceed --max-memory-mb {limit_mb}")
 
     def _reduce_memory(self, error: _MemoryLimitError) -> None:
-        """Halve the processes, or else the batch and its attention cache, until the next start."""
+        """Give up generated code, or halve the processes or the batch, until the next start."""
         settings, runner = self._settings, self._runner
         thread_count = settings.build_pool_options(is_threaded=self._is_threaded).thread_count
-        if settings.cores >= 2 * thread_count:
+        if isinstance(error, _SandboxMemoryError):
+            self._settings = replace(settings, run_code=False)
+        elif settings.cores >= 2 * thread_count:
             self._settings = replace(settings, threads_per_slot=2 * thread_count)
         elif runner is not None and (batch_size := runner.slot_count * runner.batch_size) > 1:
             self._settings = replace(settings, batch_size=batch_size // 2)
@@ -422,6 +440,7 @@ class _Volunteer:
             self._create_peer_network() if settings.peers else None,
         )
         tracker.get_download_progress = follower.get_progress
+        tracker.get_storage_error = lambda: follower.storage_error
         return follower
 
     def _create_peer_network(self) -> PeerNetwork:

@@ -12,6 +12,7 @@ from rollex.protocol.manifests import Artifact, Manifest, StoredFile, Weights, l
 from rollex.protocol.swarm import SwarmNotice, SwarmRequest
 from rollex.transport.backoff import Backoff
 from rollex.weights.cache.download import Download
+from rollex.weights.cache.downloads import CacheFullError
 from rollex.weights.cache.storage import MemoryStorage
 from rollex.weights.cache.store import WeightStore
 from rollex.weights.swarm.network import PeerNetwork
@@ -73,6 +74,8 @@ class WeightFollower:
         self._served_base: tuple[Artifact, Download] | None = None
         # Of the last `fetch_file`, if that failed.
         self._partial_download: Download | None = None
+        # Why the last attempt could not store the weights, if that is so.
+        self.storage_error = ""
         self._needs_update = asyncio.Event()
 
     async def run(self) -> None:
@@ -91,6 +94,7 @@ class WeightFollower:
                     backoff.reset()
                     retry_delay_s = None
                 except (RollexError, OSError) as error:
+                    self.storage_error = str(error) if isinstance(error, CacheFullError) else ""
                     if not self.network.is_paused:
                         logger.warning(
                             "weights could not be updated, and will be retried: %s", error
@@ -171,6 +175,7 @@ class WeightFollower:
                 return
             # When bandwidth is short, a worker may never hold the newest version.
             await self._serve_base(manifest)
+            self.storage_error = ""
             await self.store.advance_toward(manifest, manifest.version)
 
     async def _serve_base(self, manifest: Manifest) -> None:

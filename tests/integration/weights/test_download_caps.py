@@ -110,6 +110,7 @@ def test_crash_loses_under_a_megabyte_of_the_count(tmp_path):
     for _ in range(30):
         meter.record_bytes(300_000)
         downloads.update_count()
+        downloads.save_count(quota.MAX_UNSAVED_BYTES)
         assert meter.byte_count - quota.MonthlyDownloads(tmp_path, meter).byte_count < 10**6
 
 
@@ -121,6 +122,7 @@ def test_count_starts_again_in_the_next_month(tmp_path, monkeypatch):
     monkeypatch.setattr(quota, "_get_month", lambda: "2999-01")
     meter.record_bytes(5)
     assert policy.find_pause_reason() is None
+    policy.downloads.save_count(quota.MAX_UNSAVED_BYTES)
     assert quota.MonthlyDownloads(tmp_path, DownloadMeter()).update_count() == 5
 
 

@@ -4,6 +4,8 @@ import pytest
 
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S, MAX_SESSIONS_PER_WORKER
+from rollex.protocol.messages import Release
+from rollex.protocol.operations import DetachSession, ReleaseLeases
 from tests.support.exchange import Harness
 
 
@@ -84,3 +86,20 @@ def test_throttled_worker_cannot_save_deliveries_for_many_losses():
         volunteer.release(leases[0])
         released_count += 1
     assert released_count <= 32
+
+
+@pytest.mark.parametrize("is_stop", [False, True])
+@pytest.mark.parametrize(("delivery_count", "is_throttled"), [(800, False), (200, True)])
+def test_one_pause_of_a_large_worker_is_weighed_against_its_deliveries(
+    delivery_count, is_throttled, is_stop
+):
+    harness = Harness(max_batch_samples=2000)
+    volunteer = harness.add_volunteer(slot_count=256)
+    volunteer.submit_samples(delivery_count)
+    sample_ids = [lease.sample_id for lease in volunteer.request_grant(256).leases]
+    assert len(sample_ids) == 256
+    ids = volunteer.worker_id, volunteer.session_id
+    harness.apply_operation(
+        DetachSession(*ids) if is_stop else ReleaseLeases(*ids, Release(sample_ids, False))
+    )
+    assert bool(harness.state.workers[volunteer.worker_id].throttle_level) == is_throttled

@@ -135,6 +135,7 @@ def test_downloads_are_counted_on_a_full_disk(tmp_path, monkeypatch):
     for byte_count in (10**6, 10**7):
         meter.byte_count = byte_count
         downloads.update_count()
+        downloads.save_count()
         fill_disk(monkeypatch)
     assert MonthlyDownloads(tmp_path, meter).byte_count == 10**7
 

@@ -11,7 +11,11 @@ from rollex.exchange.cell.scheduling.leases import abandon_sample, hold_lease, l
 from rollex.exchange.cell.scheduling.losses import record_worker_error
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
 from rollex.exchange.cell.scheduling.tasks import is_task_open, take_open_task
-from rollex.exchange.cell.scheduling.throttling import count_allowed_leases, record_session
+from rollex.exchange.cell.scheduling.throttling import (
+    MAX_AVERAGED_SLOTS,
+    count_allowed_leases,
+    record_session,
+)
 from rollex.exchange.cell.scheduling.watches import (
     SESSION_TIMEOUT_MS,
     expire_gateway,
@@ -76,6 +80,8 @@ def release_leases(state: CellState, operation: ReleaseLeases) -> None:
     loss = LeaseLoss.RELEASED
     if release.is_failure:
         loss = LeaseLoss.EXCEEDED_MEMORY if release.exceeds_memory else LeaseLoss.FAILED
+    if not release.is_failure:
+        _record_held_leases(state, session)
     for sample_id in release.sample_ids:
         if sample_id in session.leases:
             abandon_sample(state, state.samples[sample_id], loss)
@@ -85,7 +91,14 @@ def release_leases(state: CellState, operation: ReleaseLeases) -> None:
 
 def detach_session(state: CellState, operation: DetachSession) -> None:
     session = get_session(state, operation.worker_id, operation.session_id)
+    _record_held_leases(state, session)
     end_session(state, session, LeaseLoss.RELEASED)
+
+
+def _record_held_leases(state: CellState, session: Session) -> None:
+    """A pause or a stop returns every lease at once, which may be more than the slots cover."""
+    if len(session.leases) > MAX_AVERAGED_SLOTS:
+        record_session(state.workers[session.worker_id], session)
 
 
 def end_session(state: CellState, session: Session, loss: LeaseLoss) -> None:

@@ -22,7 +22,7 @@ _HOARDING_LOSS_RATE = 0.75
 _MAX_THROTTLE_LEVEL = 10
 _MAX_PAUSE_MS = 600_000
 # A worker cannot slow its detection further by declaring more slots than this.
-_MAX_AVERAGED_SLOTS = 64
+MAX_AVERAGED_SLOTS = 64
 # Leases that a worker can hold before its first sample; each sample adds one.
 _INITIAL_LEASE_LIMIT = 64
 
@@ -31,8 +31,15 @@ def record_session(worker: Worker, session: Session) -> None:
     """Use one weight for all sessions, so that a small one cannot offset a large one's losses."""
     # Leases that are prefetched or being scored are lost together with those of the slots.
     lease_count = max(session.slot_count, len(session.leases))
-    weight = 1 / (4 + 4 * min(lease_count, _MAX_AVERAGED_SLOTS))
+    # Above the cap, only leases count that it holds, and whose loss its deliveries outweigh.
+    earned_count = min(len(session.leases), worker.acknowledged_count // _DELIVERIES_PER_LOSS)
+    weight = 1 / (4 + 4 * max(min(lease_count, MAX_AVERAGED_SLOTS), earned_count))
     worker.loss_weight = min(worker.loss_weight, weight)
+
+
+def _count_averaged_slots(worker: Worker) -> int:
+    """`record_session` derives the weight from the slot count."""
+    return round(1 / worker.loss_weight / 4)
 
 
 def relax_throttle(worker: Worker) -> None:
@@ -40,8 +47,8 @@ def relax_throttle(worker: Worker) -> None:
     if is_reliable(worker):
         worker.throttle_level = worker.throttle_credit = 0
     else:
-        # Enough to lose each slot once. `record_session` derives the weight from the slot count.
-        max_credit = _DELIVERIES_PER_LOSS * round(1 / worker.loss_weight / 4)
+        # Enough to lose each slot once.
+        max_credit = _DELIVERIES_PER_LOSS * _count_averaged_slots(worker)
         worker.throttle_credit = min(worker.throttle_credit + 1, max_credit)
 
 
@@ -80,7 +87,9 @@ def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> 
     if state.time_ms < worker.throttled_until_ms:
         limit = worker.min_lease_limit
     elif worker.throttle_level:
-        slot_count = min(session.slot_count, _MAX_AVERAGED_SLOTS)
+        slot_count = min(
+            session.slot_count, max(MAX_AVERAGED_SLOTS, _count_averaged_slots(worker) - 1)
+        )
         # Losing all of these would keep it within the rate that is not throttled.
         earned_count = worker.throttle_credit // _DELIVERIES_PER_LOSS // len(worker.session_ids)
         limit = max(1, slot_count >> worker.throttle_level, min(earned_count, slot_count))
