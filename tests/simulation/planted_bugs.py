@@ -205,7 +205,7 @@ PLANTED_VOTING_BUGS = {
     "host_votes_twice": PlantedBug(
         votes._add_vote, "command.host not in list_voted_hosts(check.votes)", "True"
     ),
-    "first_score_is_the_reward": PlantedBug(votes._apply_rescores, "or is_alone)", "or True)"),
+    "first_score_is_the_reward": PlantedBug(votes._apply_rescores, "(is_alone and", "(True and"),
     "vote_holds_no_verified_sample": PlantedBug(
         audits.hold_suspected_samples, "is_verified and not is_prepared", "False"
     ),

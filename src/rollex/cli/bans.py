@@ -111,7 +111,7 @@ def report_ban(
 ) -> None:
     """Show a ban, the samples that it excluded, and the versions that earlier ones went into.
 
-    Without a worker, list those with audits or disputed scores that ended undecided.
+    Without a worker, list those whose checks ended undecided, or whose scores are often false.
     """
     from msgspec.structs import asdict
 

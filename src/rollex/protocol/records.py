@@ -244,6 +244,8 @@ class UndecidedCause(StrEnum):
     DEADLINE = "deadline"
     RUN_END = "run_end"
     RESTORE = "restore"
+    # One of many claims above the true score that were marked as not reproducible, so none bans.
+    FALSE_SCORE = "false_score"
 
 
 class UndecidedChecks(Struct):

@@ -185,3 +185,15 @@ def test_move_does_not_wait_for_unfinished_leases_to_age_out():
         volunteer.reveal(committed)
     cells.reconcile_cell()
     assert cells.state.moved_worker_count == 1
+
+
+def test_ban_has_its_accounts_samples_audited_also_without_probation():
+    harness = Harness(verification=VerificationSettings(0, 0.05, probation_count=0))
+    harness.import_account("lab", 2)
+    banned, other = (harness.add_volunteer(account="lab") for _ in range(2))
+    leases = other.submit_samples(3)
+    harness.rescore_all()
+    harness.advance_time(3)
+    harness.apply(commands.AddBan(banned.worker_id, "forgery"))
+    assert [*harness.verification.audits] == [lease.sample_id for lease in leases]
+    assert not harness.consume()

@@ -6,7 +6,11 @@ from operator import attrgetter
 
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
-from rollex.exchange.cell.scheduling.losses import attribute_loss, limit_failure_weight
+from rollex.exchange.cell.scheduling.losses import (
+    EXTERNAL_FAILURE_WEIGHT,
+    attribute_loss,
+    limit_failure_weight,
+)
 from rollex.exchange.cell.scheduling.placement import count_lengths, record_unfinished_length
 from rollex.exchange.cell.scheduling.state import LeaseLoss, SchedulingState, Session
 from rollex.exchange.cell.scheduling.tasks import reopen_task
@@ -89,7 +93,12 @@ def abandon_sample(state: CellState, sample: Sample, loss: LeaseLoss) -> None:
 
 
 def discard_sample(
-    state: CellState, sample: Sample, target: SampleState, *, is_failure: bool = False
+    state: CellState,
+    sample: Sample,
+    target: SampleState,
+    *,
+    is_failure: bool = False,
+    is_credible: bool = True,
 ) -> None:
     """End an acknowledged sample and reopen its task. A pending audit or suspicion goes on."""
     detach_rescore(state, sample)
@@ -98,7 +107,8 @@ def discard_sample(
     cancel_volunteer_check(state, sample.sample_id)
     increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)
     count_lengths(state, [sample.token_count], is_trained=False)
-    failure_weight = limit_failure_weight(state, sample, float(is_failure))
+    weight = is_failure * (1.0 if is_credible else EXTERNAL_FAILURE_WEIGHT)
+    failure_weight = limit_failure_weight(state, sample, weight)
     reopen_task(state, sample.task_id, sample.worker_id, failure_weight)
 
 

@@ -18,7 +18,7 @@ from rollex.protocol.samples import Sample, SampleState
 
 # The share of an attempt that a failure uses up when the worker or an outage explains it.
 # Above zero, so that tasks on which every worker fails cannot fill the admission limit for ever.
-_EXTERNAL_FAILURE_WEIGHT = 1 / 8
+EXTERNAL_FAILURE_WEIGHT = 1 / 8
 # Recent losses that an account with no delivery may attribute to problems or an outage.
 _BASE_LOSS_COUNT = 8
 _FAILURES_PER_DELIVERY = 4
@@ -58,7 +58,7 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
         record_loss(state, worker, is_age_out=loss is LeaseLoss.AGED_OUT)
     if not loss.is_task_failure:
         return 0.0
-    return 1.0 if is_credible else _EXTERNAL_FAILURE_WEIGHT
+    return 1.0 if is_credible else EXTERNAL_FAILURE_WEIGHT
 
 
 def limit_failure_weight(state: CellState, sample: Sample, failure_weight: float) -> float:
@@ -72,7 +72,7 @@ def limit_failure_weight(state: CellState, sample: Sample, failure_weight: float
     accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
     account = state.workers[sample.worker_id].account
     accounts = accounts_by_task.get(sample.task_id, ())
-    max_weight = _EXTERNAL_FAILURE_WEIGHT
+    max_weight = EXTERNAL_FAILURE_WEIGHT
     if account not in accounts:
         accounts = accounts_by_task[sample.task_id] = (*accounts, account)
         max_weight = state.settings.max_attempts / 2

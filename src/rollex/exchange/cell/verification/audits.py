@@ -150,7 +150,8 @@ def start_account_probation(state: CellState, account: Account, audit_limit: int
     for worker_id in account.worker_ids:
         worker = state.workers[worker_id]
         worker.trust, worker.probation_remaining = Trust(), max(worker.probation_remaining, count)
-        if worker.probation_remaining:
+        # A run that draws no audits may have no verifier for them.
+        if worker.probation_remaining or state.settings.verification.max_audit_rate:
             state.verification.probation_queue[worker_id] = None
     drain_probation_queue(state, sys.maxsize if audit_limit is None else audit_limit)
 

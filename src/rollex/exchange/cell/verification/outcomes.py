@@ -7,8 +7,8 @@ from rollex.exchange.cell.batches.whole_claims import discard_whole_claim
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, EXPIRED, REJECTED
 from rollex.exchange.cell.scheduling.leases import discard_sample
-from rollex.exchange.cell.scheduling.throttling import record_loss
 from rollex.exchange.cell.state import CellState, Worker, increment_count
+from rollex.exchange.cell.verification import rejections
 from rollex.exchange.cell.verification.audits import (
     advance_worker,
     advance_workers,
@@ -110,21 +110,15 @@ def end_undecided_check(
         return
     worker, checked = state.workers[check.worker_id], get_check_sample(state, sample_id, check)
     record_disagreements(state, check.votes, None)
+    is_excessive = False
     # The check stays until the end, so that none of the samples behind it is released meanwhile.
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
-        is_fresh = state.is_fresh(sample)
-        discard_sample(state, sample, REJECTED if is_fresh else EXPIRED, is_failure=is_fresh)
-        if is_fresh and {vote.detail for vote in check.votes} == {NO_PAYLOAD_DETAIL}:
-            state.record_lost_payload()
-        if not is_audit and any(vote.outcome is Outcome.DOUBTFUL for vote in check.votes):
-            # An irreproducible sample must cost more than a withheld one, though its reveal has
-            # counted as a delivery.
-            record_loss(state, worker)
-            record_loss(state, worker)
+        is_excessive = _discard_undecided_sample(state, is_audit, sample, check)
     if check.credit is not None:
         settings = state.settings.verification
         deduct_credit_at_stake(worker.trust, check.credit, checked.token_count, settings)
         start_probation(state, worker)
+    if check.credit is not None or is_excessive:
         _record_undecided_check(state, sample_id, check, cause)
     if is_audit:
         state.totals.undecided_audit_count += 1
@@ -144,6 +138,30 @@ def end_overdue_checks(state: CellState, oldest_kept_version: int) -> None:
         for sample_id, check in list(overdue):
             if get_check_sample(state, sample_id, check).version < oldest_kept_version:
                 end_undecided_check(state, is_audit, sample_id, UndecidedCause.DEADLINE)
+
+
+def record_false_score(state: CellState, sample_id: int, check: Check) -> None:
+    """Call for a claim above a reproducible score, which its worker marked as not reproducible."""
+    if rejections.add_debt(state, state.workers[check.worker_id], rejections.FALSE_SCORE_DEBT):
+        _record_undecided_check(state, sample_id, check, UndecidedCause.FALSE_SCORE)
+
+
+def _discard_undecided_sample(
+    state: CellState, is_audit: bool, sample: Sample, check: Check
+) -> bool:
+    """Return whether its worker has too many rejections."""
+    worker, is_fresh = state.workers[sample.worker_id], state.is_fresh(sample)
+    if is_lost := is_fresh and {vote.detail for vote in check.votes} == {NO_PAYLOAD_DETAIL}:
+        state.record_lost_payload()
+    has_debt = is_fresh and not is_lost and rejections.is_caused_by_worker(state, sample, check)
+    is_credible = rejections.is_credible(state, worker)
+    target = REJECTED if is_fresh else EXPIRED
+    discard_sample(state, sample, target, is_failure=is_fresh, is_credible=is_credible)
+    if has_debt and rejections.add_debt(state, worker, rejections.REJECTION_DEBT):
+        return True
+    if not is_audit and any(vote.outcome is Outcome.DOUBTFUL for vote in check.votes):
+        rejections.charge_rejection(state, worker)
+    return False
 
 
 def _find_changeable_sample(state: CellState, sample_id: int) -> Sample | None:

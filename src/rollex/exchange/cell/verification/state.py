@@ -135,6 +135,13 @@ class Verifier(Struct):
     pools: tuple[bool, bool] = (True, True)
 
 
+class RejectionDebt(Struct, frozen=True, array_like=True, gc=False):
+    """As of the worker's `acknowledged_count`."""
+
+    amount: float
+    acknowledged_count: int
+
+
 class VerificationState(Struct):
     """Lists of two are indexed by `is_audit`. Checks are keyed by sample ID, oldest first."""
 
@@ -193,6 +200,8 @@ class VerificationState(Struct):
     skipped_streak: int = 0
     # As of the last scan, the audits on which every online host has voted, but none for a ban.
     audits_blocked_at_ms: dict[int, int] = {}
+    # By worker ID.
+    rejection_debts: dict[int, RejectionDebt] = {}
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores

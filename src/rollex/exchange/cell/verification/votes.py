@@ -38,8 +38,16 @@ from rollex.exchange.cell.verification.voters import (
     check_not_retired,
     record_disagreements,
 )
-from rollex.protocol.commands import ClearVoter, Outcome, ReportVerdicts, RetireVoter, Verdict
+from rollex.protocol.commands import (
+    Certainty,
+    ClearVoter,
+    Outcome,
+    ReportVerdicts,
+    RetireVoter,
+    Verdict,
+)
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import SCORE_TOLERANCE
 from rollex.protocol.records import UndecidedCause
 from rollex.protocol.samples import Sample
 
@@ -130,7 +138,7 @@ def _apply_rescores(
             and verdict.outcome is _PASS
             and may_confirm
             and not (check.votes or check.is_suspected)
-            and (verdict.reward == check.claim or is_alone)
+            and (verdict.reward == check.claim or (is_alone and not _is_overclaim(check, verdict)))
         ):
             remove_check(state, False, sample_id)
             passed.append((sample_id, check, verdict))
@@ -270,6 +278,13 @@ def _pass_check(
     if is_audit:
         worker = outcomes.pass_audit(state, sample_id, check)
     else:
+        # Workers have only the environment of the run's description.
+        if (
+            _is_overclaim(check, decision)
+            and all(vote.certainty is Certainty.REPRODUCIBLE for vote in check.votes)
+            and not get_check_sample(state, sample_id, check).encoded_environment
+        ):
+            outcomes.record_false_score(state, sample_id, check)
         remove_check(state, False, sample_id)
     if sum(are_equal_results(vote, decision) for vote in check.votes) == 1:
         start_repeats(state, is_audit, decision.host, passed)
@@ -277,6 +292,10 @@ def _pass_check(
         advance_workers(state, [worker])
     else:
         outcomes.pass_rescores(state, passed)
+
+
+def _is_overclaim(check: Check, vote: Verdict | Vote) -> bool:
+    return check.claim is not None and check.claim - vote.reward > SCORE_TOLERANCE
 
 
 def _continue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
