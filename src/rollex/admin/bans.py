@@ -215,6 +215,8 @@ async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
 
 
 async def lift_ban(clients: Clients, worker_id: int) -> Ban:
+    """A machine that has moved is banned under its latest ID."""
+    worker_id = (await list_machine_records(clients, worker_id))[-1].worker_id
     cell = await find_worker_cell(clients, worker_id)
     ban = (await list_worker_bans(cell, worker_id))[-1]
     return await cell.ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)

@@ -31,7 +31,7 @@ def list_admin_ports(config_path: Path, role: str) -> dict[str, int]:
     config = load_config(config_path)
     if role == "gateway":
         indexes = range(config.gateway.process_count)
-        return {f"gateway process {index}": config.admin.gateway_port + index for index in indexes}
+        return {f"gateway process {i}": config.get_gateway_admin_port(i) for i in indexes}
     return {part: getattr(config.admin, f"{part}_port") for part in parts}
 
 

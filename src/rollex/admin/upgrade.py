@@ -32,13 +32,13 @@ class _LocalReplicas(LocalCluster):
 
     async def wait_for_quorum(self, timeout_s: float = ADMIN_TIMEOUT_S) -> None:
         """Wait for every node, and then briefly for leaders, which an abandoned cell may lack."""
-        for cell in self.clients.cells:
+        for cell in self.get_active_cells().values():
             while not all(await cell.ledger.get_node_statuses()):
                 self.check_processes()
                 await asyncio.sleep(POLL_INTERVAL_S)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                for cell in self.clients.cells:
+                for cell in self.get_active_cells().values():
                     while not _has_leader(await cell.ledger.get_node_statuses()):
                         await asyncio.sleep(POLL_INTERVAL_S)
 

@@ -127,9 +127,9 @@ def list_voter_problems(status: Status) -> list[str]:
 async def change_voter(
     clients: Clients, command: ClearVoter | RetireVoter, cell_index: int | None
 ) -> list[int]:
-    """Submit `command` to one cell or to all. Return the indexes of those that know its host."""
+    """Submit `command` to one cell or all, unless abandoned. Return those that know its host."""
     indexes = []
-    for index in await list_cell_indexes(clients) if cell_index is None else [cell_index]:
+    for index in (each for each in await list_cell_indexes(clients) if cell_index in (None, each)):
         try:
             await clients.cells[index].ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
             indexes.append(index)

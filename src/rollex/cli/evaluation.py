@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from rollex.admin.evaluation.results import Results, Scores
 
 _DirectoryArgument = Annotated[Path, typer.Argument(help="The one that `eval run` printed.")]
-_SAMPLING_PANEL = "Sampling (default: as the run was created)"
+_SAMPLING_PANEL = "Sampling (default: as now in effect)"
 _MACHINE_PANEL = "This machine"
 
 

@@ -253,7 +253,7 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
             raise UnavailableError("only other gateways reach the ledger or two blob stores")
         await check_quorum(clients)
 
-    admin_port = config.admin.gateway_port + process_index
+    admin_port = config.get_gateway_admin_port(process_index)
     collector = GarbageCollector(lambda: HEAP_BLOCKS_PER_WORKER * count_connected_workers())
     run_role(config, Role.GATEWAY, admin_port, serve, check_health, collector=collector)
 

@@ -1,6 +1,7 @@
 """Keeps a learner host that had no predecessor to copy `[run]` from changing the run with it."""
 
 import contextlib
+from typing import Any
 
 import msgspec
 
@@ -12,14 +13,23 @@ from rollex.protocol.queries import GetRun
 from rollex.protocol.roles import Role
 from rollex.protocol.settings import FIXED_SETTINGS, RunSettings
 
+# Releases before 0.8.0 also hashed the defaults, so their digests no longer show an edit.
+_DIGEST_PREFIX = "2-"
+
 
 def compute_settings_digest(settings: RunSettings) -> str:
-    return compute_digest(msgspec.msgpack.encode(settings, order="sorted")).hex()[:16]
+    """It omits the defaults, which a release may change or add to."""
+    values = _omit_defaults(msgspec.to_builtins(settings), msgspec.to_builtins(RunSettings()))
+    return (
+        _DIGEST_PREFIX + compute_digest(msgspec.msgpack.encode(values, order="sorted")).hex()[:16]
+    )
 
 
 async def check_settings_are_confirmed(config: Config, settings: RunSettings) -> None:
-    """Refuse to change the run to `settings` while `config.run` is as `host add` wrote it."""
-    if config.unconfirmed_run_digest != compute_settings_digest(config.run):
+    """Refuse to change the run to `settings` while `config.run` may be as `host add` wrote it."""
+    if (digest := config.unconfirmed_run_digest) is None or (
+        digest.startswith(_DIGEST_PREFIX) and digest != compute_settings_digest(config.run)
+    ):
         return
     # A separate client, since a client belongs to the first run that it sees.
     async with contextlib.AsyncExitStack() as stack:
@@ -32,6 +42,16 @@ async def check_settings_are_confirmed(config: Config, settings: RunSettings) ->
             f"{'; '.join(changes)}. Set the run's values, or delete unconfirmed_run_digest to "
             "accept the change"
         )
+
+
+def _omit_defaults(values: Any, defaults: Any) -> Any:
+    if not (isinstance(values, dict) and isinstance(defaults, dict)):
+        return values
+    return {
+        key: _omit_defaults(value, defaults.get(key))
+        for key, value in values.items()
+        if key not in defaults or value != defaults[key]
+    }
 
 
 def _list_changes(stored: object, given: object, key: str) -> list[str]:

@@ -19,6 +19,7 @@ class ClusterCollector(Collector):
         serving_counts = [
             sum(node is not None and node.waiting_reason is None for node in cell.nodes)
             for cell in status.cells
+            if not cell.is_abandoned
         ]
         yield _build_gauge(
             "has_quorum", "1 while two replicas and stores answer in every cell.", status.has_quorum

@@ -9,6 +9,7 @@ import pytest
 from rollex import connect_learner
 from rollex.cluster.local.processes import LocalCluster
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
+from rollex.protocol.commands import AddBan
 from rollex.protocol.queries import ListMoves, ListWorkers
 from tests.integration.cluster.test_cell_operations import restore_cells, wait_for_cell
 from tests.support.cluster import (
@@ -79,6 +80,10 @@ async def test_running_worker_moves_and_a_backup_during_the_move_repeats_it(clus
     await train_on_worker(cluster, moved_id)
     status = await run_rollex_json("status", *flags)
     assert sum((await list_credits(cluster)).values()) == status["sample_counts"]["consumed"]
+
+    await cluster.clients.cells[1].ledger.submit(AddBan(moved_id, "test"))
+    await run_rollex("ban", "remove", 0, *flags)
+    assert await list_banned_ids(cluster) == [1]
 
 
 async def test_new_run_reaches_a_cell_that_was_down_and_workers_follow(cluster, tmp_path):

@@ -314,3 +314,19 @@ async def test_samples_have_their_set_status_and_components(tmp_path):
             str(max(rows)),
         ]
         assert len(table.stdout.splitlines()) == 3
+
+
+async def test_defaults_are_the_sampling_in_effect_unless_an_evaluation_is_resumed(tmp_path):
+    async with open_cluster(tmp_path / "cluster", **build_scripted_run(tmp_path)) as cluster:
+        await train_steps(cluster.directory, 0)
+        first, _ = await evaluate_set(cluster, "exam")
+        await run_rollex("run", "change", "max_tokens=7", "--config", cluster.directory)
+        async with connect_learner(cluster.directory) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+            await client.publish_version(build_trainer_state(1))
+        second, _ = await evaluate_set(cluster, "exam")
+        resumed, _ = await evaluate_set(
+            cluster, "exam", "--version=0", "--output", first["directory"]
+        )
+    assert second["inputs"]["sampling"]["max_tokens"] == 7
+    assert resumed["inputs"] == first["inputs"]

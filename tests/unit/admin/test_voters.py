@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from rollex.admin.status import CellStatus, ClusterStatus
 from rollex.admin.voters import describe_blocked_checks, describe_voters
 from rollex.dashboard.metrics import ClusterCollector
+from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.queries import GetStatus, VoterStatus
 from tests.support.exchange import Harness
@@ -75,3 +76,11 @@ def test_outvoted_host_is_named_with_its_cell_in_status_and_metrics():
     assert values["rollex_cluster_voter_online", "1", "down"] == 0
     assert values["rollex_cluster_usable_voters",] == 1
     assert values["rollex_cluster_undecided_checks_total", "audit"] == 0
+
+
+def test_abandoned_cell_does_not_count_among_the_serving_nodes():
+    status = create_status([SOUND])
+    status.cells[0].nodes[:] = [NodeStatus(index, "follower") for index in range(3)]
+    status.cells.append(CellStatus(None, [], is_abandoned=True))
+    values = {family.name: family.samples for family in ClusterCollector(lambda: status).collect()}
+    assert values["rollex_cluster_serving_nodes"][0].value == 3

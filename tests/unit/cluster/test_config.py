@@ -15,6 +15,7 @@ from rollex.cluster.config.schema import (
     read_overrides,
 )
 from rollex.cluster.config.writer import update_config_file, write_derived_config
+from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.protocol.errors import ConfigError
 
 MINIMAL = """\
@@ -186,3 +187,20 @@ def test_every_key_is_documented():
     )
     names = {key.rpartition(".")[2] for key in list_dotted_keys(Config)} - {"source"}
     assert [name for name in names if not re.search(rf"`[^`]*\b{name}\b[^`]*`", text)] == []
+
+
+def test_admin_ports_of_a_gateway_avoid_the_public_ports(tmp_path):
+    config = create_local_cluster(tmp_path)
+    ports = {config.get_gateway_admin_port(index) for index in range(256)}
+    assert len(ports - {config.gateway.port, config.dashboard.port}) == 256
+    assert min(ports) == config.admin.gateway_port
+
+
+@pytest.mark.parametrize(
+    "values",
+    [{"data_directory": "~no-such-user/x"}, {"gateway.urls": ["https://b\u00fccher.test"]}],
+)
+def test_unusable_path_or_host_is_refused_before_any_write(tmp_path, values):
+    with pytest.raises(ConfigError, match=r"no such home|ASCII form"):
+        create_local_cluster(tmp_path, values)
+    assert not list(tmp_path.iterdir())

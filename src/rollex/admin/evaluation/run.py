@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from rollex.admin.evaluation.directory import (
+    PLAN_FILE_NAME,
     EvaluationDirectory,
     EvaluationSample,
     Inputs,
@@ -23,6 +24,7 @@ from rollex.admin.listing import find_set_range, get_run_view
 from rollex.admin.runs import fetch_restart_points, find_version_route
 from rollex.admin.samples import create_file_source, fetch_problems
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.cluster.files import has_entry
 from rollex.execution.pool import PoolOptions
 from rollex.ledger.client.staging import pin_artifacts
 from rollex.policies import load_policy
@@ -30,7 +32,7 @@ from rollex.policies.interface import Policy, check_sampling
 from rollex.protocol.envelopes import check_same_run
 from rollex.protocol.errors import ConfigError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
-from rollex.protocol.queries import RunView
+from rollex.protocol.queries import GetStatus, RunView
 from rollex.protocol.records import Run
 from rollex.protocol.run import MIX_ENVIRONMENT_NAME, PluginSpec, SamplingParameters, get_release
 from rollex.storage.locks import lock_directory
@@ -51,7 +53,7 @@ class EvaluationRequest:
     # None for the newest.
     version: int | None
     samples_per_problem: int
-    # The keys of `SamplingParameters` that replace those with which the run was created.
+    # The keys of `SamplingParameters` that replace those in effect.
     sampling: dict[str, Any]
     seed: int
     pass_reward: float
@@ -67,7 +69,7 @@ async def run_evaluation(
     indexes = find_set_range(view.run, request.set_name)
     if (sample_count := len(indexes) * request.samples_per_problem) > MAX_SAMPLE_COUNT:
         raise ConfigError(f"that is {sample_count} samples; the limit is {MAX_SAMPLE_COUNT}")
-    inputs = _build_inputs(view, request)
+    inputs = _build_inputs(view, request, await _find_default_sampling(clients, view, request))
     run = await attach_policy_file(create_file_source(clients), view.run.description)
     policy = await asyncio.to_thread(_load_checked_policy, run.policy, inputs.sampling)
     default_path = DEFAULT_PARENT_DIRECTORY / inputs.compute_directory_name()
@@ -80,7 +82,7 @@ async def run_evaluation(
         if keys := await asyncio.to_thread(_list_unscored_keys, directory, plan):
             report_progress(
                 f"Evaluating version {inputs.version} in {directory.path}. After an interruption, "
-                f"the same command with --version {inputs.version} resumes."
+                f"the same command with --version {inputs.version} and this --output resumes."
             )
             weights = await _obtain_weights(clients, directory, plan)
             stored = await fetch_problems(clients, view)
@@ -120,8 +122,20 @@ class _Recorder:
             self._report_progress(f"{self._finished_count} of {self._total_count} samples")
 
 
-def _build_inputs(view: RunView, request: EvaluationRequest) -> Inputs:
-    values = asdict(view.run.description.sampling) | request.sampling
+async def _find_default_sampling(
+    clients: Clients, view: RunView, request: EvaluationRequest
+) -> SamplingParameters:
+    """Return the parameters in effect or, to resume an evaluation, those with which it began."""
+    if request.output_directory and has_entry(request.output_directory / PLAN_FILE_NAME):
+        return EvaluationDirectory(request.output_directory).read_plan().inputs.sampling
+    task = (await clients.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)).task
+    return task.sampling if task else view.run.description.sampling
+
+
+def _build_inputs(
+    view: RunView, request: EvaluationRequest, defaults: SamplingParameters
+) -> Inputs:
+    values = asdict(defaults) | request.sampling
     if values["temperature"] == 0:
         values |= {"temperature": 1.0, "top_p": GREEDY_TOP_P}
     try:

@@ -7,6 +7,7 @@ import tomllib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
@@ -162,7 +163,7 @@ class DashboardConfig(_Table, frozen=True):
 
 
 class AdminConfig(_Table, frozen=True):
-    """The ports of /health and /metrics. Gateway process n listens on `gateway_port` + n."""
+    """The ports of /health and /metrics. Those of a gateway's processes begin at `gateway_port`."""
 
     replica_port: _Port = 7410
     store_port: _Port = 7411
@@ -245,6 +246,18 @@ class Config(_Table, frozen=True):
     def select_cell(self, cell_index: int) -> "Config":
         """Return the configuration of a machine in that cell."""
         return msgspec.structs.replace(self, cell_index=cell_index)
+
+    def get_gateway_admin_port(self, process_index: int) -> int:
+        """Count from `admin.gateway_port`, past the ports that volunteers and browsers use."""
+        ports = range(self.admin.gateway_port, MAX_PORT + 1)
+        free_ports = (
+            port for port in ports if port not in (self.gateway.port, self.dashboard.port)
+        )
+        if (port := next(islice(free_ports, process_index, None), None)) is None:
+            raise ConfigError(
+                f"admin.gateway_port {ports.start} leaves no port for process {process_index}"
+            )
+        return port
 
     def get_node_index(self) -> int:
         if self.ledger.node_index is None:

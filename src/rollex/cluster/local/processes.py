@@ -35,11 +35,12 @@ from rollex.cluster.provisioning.changes import describe_creation, find_unfinish
 from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, build_replica_options, build_store_marker
-from rollex.cluster.upgrades import check_directory_is_prepared
+from rollex.cluster.upgrades import check_directory_is_prepared, is_cell_abandoned
+from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replica_protocol import BARRIER_REASON, LOST_DISKS_REASON, NO_LOG_REASON
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
-from rollex.protocol.queries import GetStatus
+from rollex.protocol.queries import GetStatus, Status
 from rollex.storage.locks import lock_directory
 from rollex.transport.addresses import format_address, parse_address
 
@@ -52,6 +53,14 @@ LOG_TAIL_LINE_COUNT = 15
 PROCESSES_DIRECTORY_NAME = "processes"
 
 _logger = logging.getLogger(__name__)
+
+
+def is_new_directory(config_path: Path) -> bool:
+    """Return whether no local cluster has been created there, or its creation was interrupted."""
+    return not has_entry(config_path) or (
+        find_unfinished_command(config_path) == describe_creation(config_path)
+        and load_config(config_path).listen_host == LOOPBACK_HOST
+    )
 
 
 class LocalCluster:
@@ -82,6 +91,8 @@ class LocalCluster:
         self.processes: dict[str, Process] = {}
         # The port of /health and /metrics, by process name.
         self.admin_ports: dict[str, int] = {}
+        # Known once cell 0 has answered, or else only for a cell that missed an upgrade.
+        self.abandoned_cell_indexes: set[int] = set()
         self._is_restarted = is_restarted
         self._supervisor = Supervisor()
         self._groups: dict[str, list[Process]] = {}
@@ -96,7 +107,8 @@ class LocalCluster:
             for path in (self.directory / PROCESSES_DIRECTORY_NAME).glob("gateway-*.toml"):
                 path.unlink()
             for cell_index in range(len(self.config.list_cells())):
-                self._add_cell_roles(cell_index, verifier_count)
+                if cell_index not in self.abandoned_cell_indexes:
+                    self._add_cell_roles(cell_index, verifier_count)
             self._resources = stack.pop_all()
 
     async def __aenter__(self) -> Self:
@@ -141,8 +153,7 @@ class LocalCluster:
         deadline_s = asyncio.get_running_loop().time() + timeout_s
         while True:
             try:
-                for cell in self.clients.cells:
-                    await cell.ledger.query(GetStatus(), timeout_s=1)
+                await self.fetch_cell_statuses(timeout_s=1)
                 return
             except UnavailableError:
                 self.check_processes()
@@ -153,6 +164,17 @@ class LocalCluster:
                     _logger.warning("%s with `--config %s` while this runs", reason, self.directory)
                 if asyncio.get_running_loop().time() > deadline_s:
                     raise
+
+    async def fetch_cell_statuses(self, timeout_s: float) -> list[Status]:
+        """Return the status of each cell that is not abandoned."""
+        status = await self.clients.ledger.query(GetStatus(), timeout_s=timeout_s)
+        self.abandoned_cell_indexes.update(status.abandoned_cell_indexes)
+        _, *others = self.get_active_cells().values()
+        return [status, *[await c.ledger.query(GetStatus(), timeout_s=timeout_s) for c in others]]
+
+    def get_active_cells(self) -> dict[int, CellClients]:
+        cells = enumerate(self.clients.cells)
+        return {index: cell for index, cell in cells if index not in self.abandoned_cell_indexes}
 
     def check_processes(self) -> None:
         """Raise an error with the end of its log if a process has failed and will not recover."""
@@ -254,14 +276,14 @@ class LocalCluster:
         return log_path.read_text(errors="replace") if log_path and log_path.exists() else ""
 
     async def _find_lost_disks_reason(self) -> str | None:
-        cells = [await cell.ledger.get_node_statuses() for cell in self.clients.cells]
+        cells = [await cell.ledger.get_node_statuses() for cell in self.get_active_cells().values()]
         reasons = (node.waiting_reason for nodes in cells for node in nodes if node)
         return next((each for each in reasons if each in (LOST_DISKS_REASON, NO_LOG_REASON)), None)
 
     async def _wait_for_stores(self) -> None:
         """A store registers only after the election. Until two have, `rollex status` fails."""
         deadline_s = asyncio.get_running_loop().time() + START_TIMEOUT_S
-        for cell in self.clients.cells:
+        for cell in self.get_active_cells().values():
             while True:
                 nodes = [*filter(None, await cell.ledger.get_node_statuses())]
                 if any(n.role == "leader" and n.waiting_reason == BARRIER_REASON for n in nodes):
@@ -293,10 +315,7 @@ class LocalCluster:
         self, cell_count: int | None, gateway_count: int, overrides: Mapping[str, Any]
     ) -> Config:
         """Store the overrides and the ports. A port is kept if it is free, so invites last."""
-        is_new = not has_entry(self.config_path) or (
-            find_unfinished_command(self.config_path) == describe_creation(self.config_path)
-            and load_config(self.config_path).listen_host == LOOPBACK_HOST
-        )
+        is_new = is_new_directory(self.config_path)
         if is_new:
             create_local_cluster(self.directory, overrides)
         config = load_config(self.config_path, overrides)
@@ -314,26 +333,54 @@ class LocalCluster:
             map(config.select_cell, range(len(cells))), range(LEDGER_NODE_COUNT)
         ):
             directory = cell_config.get_node_directory(index) / REPLICA_DIRECTORY_NAME
-            check_directory_is_prepared(cell_config, directory, self.directory)
+            try:
+                check_directory_is_prepared(cell_config, directory, self.directory)
+            except ConfigError:
+                # No release can prepare an abandoned cell that has no quorum.
+                if not is_cell_abandoned(config, cell_config.cell_index, REPLICA_DIRECTORY_NAME):
+                    raise
+                self.abandoned_cell_indexes.add(cell_config.cell_index)
 
         if not has_entry(config.credentials_directory / Credential.MANIFEST_KEY):
             # The directory is from before 0.5.0.
             replace_manifest_key(config.credentials_directory)
 
+        # These come first, so that no other process is given one of them.
+        named_ports = {
+            key: self._reserve_named_port(key, port)
+            for key, port in [
+                ("gateway.port", config.gateway.port),
+                ("dashboard.port", config.dashboard.port),
+            ]
+            if key in overrides
+        }
         previous_cells = {} if is_new else dict(enumerate(cells))
         cells = [
-            self._reserve_cell(previous_cells.get(index), gateway_count, config.tls)
+            self._reserve_cell(
+                previous_cells.get(index),
+                gateway_count,
+                config.tls,
+                None if index else named_ports.get("gateway.port"),
+            )
             for index in range(cell_count or len(cells))
         ]
         values = encode_cells(cells) | {
             "gateway.port": urlsplit(cells[0].gateway_urls[0]).port,
-            "dashboard.port": self._ports.reserve_port(0 if is_new else config.dashboard.port),
+            "dashboard.port": named_ports.get("dashboard.port")
+            or self._ports.reserve_port(0 if is_new else config.dashboard.port),
         }
         return update_config_file(self.config_path, {**overrides, **values})
 
+    def _reserve_named_port(self, key: str, port: int) -> int:
+        if self._ports.reserve_port(port) != port:
+            raise ConfigError(f"{key} is {port}, which is in use")
+        return port
+
     def _reserve_cell(
-        self, previous: CellConfig | None, gateway_count: int, has_tls: bool
+        self, previous: CellConfig | None, gateway_count: int, has_tls: bool, first_port: int | None
     ) -> CellConfig:
+        """`first_port` is already reserved for the first gateway."""
+
         def reserve_addresses(previous_addresses: Sequence[str], count: int) -> list[str]:
             ports = [parse_address(address)[1] for address in previous_addresses] + [0] * count
             return [
@@ -341,8 +388,10 @@ class LocalCluster:
             ]
 
         replicas, stores, urls = msgspec.structs.astuple(previous) if previous else ([], [], [])
-        gateways = reserve_addresses(
-            [urlsplit(url).netloc for url in urls if urlsplit(url).port], gateway_count
+        gateways = [format_address(LOOPBACK_HOST, first_port)] if first_port else []
+        previous_gateways = [urlsplit(url).netloc for url in urls if urlsplit(url).port]
+        gateways += reserve_addresses(
+            previous_gateways[len(gateways) :], gateway_count - len(gateways)
         )
         return CellConfig(
             reserve_addresses(replicas, LEDGER_NODE_COUNT),

@@ -15,13 +15,14 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.cluster.config.schema import CONFIG_FILE_NAME, LOOPBACK_HOST, read_config_text
 from rollex.cluster.config.writer import write_config_file
 from rollex.cluster.exit_codes import ExitCode
-from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME, LocalCluster
+from rollex.cluster.files import has_entry
+from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME, LocalCluster, is_new_directory
 from rollex.cluster.local.progress import ProgressDisplay
 from rollex.cluster.monitoring import load_admin_token
 from rollex.learner.builtin.options import LearnerOptions
 from rollex.protocol.errors import ConfigError, UnavailableError
 from rollex.protocol.merging import merge_statuses
-from rollex.protocol.queries import GetStatus, ListBans, Status
+from rollex.protocol.queries import ListBans, Status
 from rollex.protocol.records import Ban
 from rollex.subprocesses import count_usable_cores
 
@@ -62,7 +63,7 @@ class LocalRun:
     async def run(self) -> None:
         """Flags that a process refuses are not saved, so they cannot block the next resume."""
         path = self._options.directory / CONFIG_FILE_NAME
-        previous_text = read_config_text(path) if path.exists() else None
+        previous_text = read_config_text(path) if has_entry(path) else None
         try:
             await self._run_cluster()
         except ConfigError:
@@ -155,12 +156,12 @@ class LocalRun:
 
     async def _fetch_new_bans(self, cluster: LocalCluster, timeout_s: float) -> list[Ban]:
         counts = self._reported_ban_counts
-        pages = [
-            await cell.ledger.query(ListBans(counts[index]), timeout_s=timeout_s)
-            for index, cell in enumerate(cluster.clients.cells)
-        ]
-        counts.update(dict(enumerate(map(len, pages))))
-        return [ban for page in pages for ban in page]
+        pages = {
+            index: await cell.ledger.query(ListBans(counts[index]), timeout_s=timeout_s)
+            for index, cell in cluster.get_active_cells().items()
+        }
+        counts.update({index: len(page) for index, page in pages.items()})
+        return [ban for page in pages.values() for ban in page]
 
 
 def _start_trainer(cluster: LocalCluster, command: Sequence[str]) -> None:
@@ -184,7 +185,7 @@ def _select_instruction_set(worker_index: int) -> dict[str, str]:
 
 
 def _add_learner_defaults(options: LocalRunOptions) -> Mapping[str, Any]:
-    is_new = not (options.directory / CONFIG_FILE_NAME).exists()
+    is_new = is_new_directory(options.directory / CONFIG_FILE_NAME)
     is_overridden = not options.overrides.keys().isdisjoint(["run", *_BUILT_IN_LEARNER_RUN])
     if is_new and options.has_learner and not is_overridden:
         return {**_BUILT_IN_LEARNER_RUN, **options.overrides}
@@ -192,8 +193,7 @@ def _add_learner_defaults(options: LocalRunOptions) -> Mapping[str, Any]:
 
 
 async def _fetch_status(cluster: LocalCluster, timeout_s: float) -> Status:
-    cells = cluster.clients.cells
-    return merge_statuses([await c.ledger.query(GetStatus(), timeout_s=timeout_s) for c in cells])
+    return merge_statuses(await cluster.fetch_cell_statuses(timeout_s))
 
 
 def summarize_status(status: Status) -> dict[str, object]:

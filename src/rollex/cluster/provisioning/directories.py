@@ -1,12 +1,10 @@
 """Create a cluster's configuration and credentials, for one machine or for named hosts."""
 
 import contextlib
-import logging
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
@@ -14,7 +12,6 @@ from rollex.cluster.config.credentials import (
     Credential,
     list_limited_roles,
     read_voter,
-    write_credential,
 )
 from rollex.cluster.config.schema import (
     CONFIG_FILE_NAME,
@@ -36,7 +33,6 @@ from rollex.cluster.config.writer import (
 )
 from rollex.cluster.files import delete_file, delete_tree, has_entry, list_entries, rename_entry
 from rollex.cluster.provisioning.certificates import (
-    check_certificate,
     generate_authority,
     issue_certificate,
     write_authorities,
@@ -45,6 +41,11 @@ from rollex.cluster.provisioning.changes import (
     HOSTS_DIRECTORY_NAME,
     PARTIAL_HOSTS_DIRECTORY_NAME,
     create_fleet,
+)
+from rollex.cluster.provisioning.host_certificates import (
+    check_gateway_certificate,
+    check_supplied_certificates,
+    install_certificate,
 )
 from rollex.cluster.provisioning.host_names import check_distinct_hosts, check_host, normalize_host
 from rollex.cluster.provisioning.keys import generate_keys, write_host_keys
@@ -72,8 +73,6 @@ HOST_DATA_DIRECTORY = "/var/lib/rollex"
 _CELL_ROLES = (Role.LEDGER, Role.GATEWAY, Role.VERIFIER)
 _LEDGER_NODES = "the ledger nodes of a cell"
 _VOTERS = "the verifier hosts of a cell"
-
-_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -372,56 +371,6 @@ def check_host_roles(config_path: Path) -> None:
             )
 
 
-def check_supplied_certificates(
-    ca_directory: Path, certificate_directory: Path, hosts: Iterable[str]
-) -> None:
-    for host in hosts:
-        check_certificate(ca_directory, *_get_supplied_files(certificate_directory, host), host)
-
-
-def check_gateway_certificate(
-    config: Config, ca_directory: Path, certificate_directory: Path, host_directory: Path
-) -> None:
-    """Refuse a supplied certificate that no volunteer would accept from that gateway host.
-
-    `config` is the operator's, with the host's cell selected.
-    """
-    host, configs = host_directory.name, [config]
-    if has_entry(host_directory / CONFIG_FILE_NAME):
-        configs.append(load_config(host_directory))
-    if any(each.gateway.certificate_file for each in configs):
-        return
-    names = set(_list_public_hosts(config, [Role.GATEWAY]))
-    missing_names = []
-    for name in sorted(names):
-        try:
-            check_certificate(ca_directory, *_get_supplied_files(certificate_directory, host), name)
-        except ConfigError:
-            missing_names.append(name)
-    message = f"the certificate of gateway {host!r} is not valid for {', '.join(missing_names)}"
-    if len(missing_names) == len(names):
-        raise ConfigError(f"{message}, under which volunteers reach the gateways of its cell")
-    if missing_names and host not in names:
-        _logger.warning("%s, so no such name may lead to that host", message)
-
-
-def install_certificate(
-    config: Config,
-    host_directory: Path,
-    roles: Collection[Role],
-    certificate_directory: Path | None,
-) -> None:
-    """`config` is the operator's, with the host's cell selected."""
-    host, output_directory = host_directory.name, host_directory / "credentials"
-    if certificate_directory is None:
-        names = [host, *_list_public_hosts(config, roles)]
-        issue_certificate(config.credentials_directory, output_directory, names)
-        return
-    certificate_file, key_file = _get_supplied_files(certificate_directory, host)
-    write_credential(output_directory, Credential.CERTIFICATE, certificate_file.read_bytes())
-    write_credential(output_directory, Credential.KEY, key_file.read_bytes())
-
-
 def _add_standby_voter(config_path: Path, host: str) -> None:
     config, directory = load_config(config_path), get_host_directory(config_path, host)
     if Role.VERIFIER not in (roles := find_host_roles(config, directory)):
@@ -631,13 +580,3 @@ def _create_operator_directory(
             delete_file(certificate_path)
             generate_authority(credentials_directory)
         yield config
-
-
-def _list_public_hosts(config: Config, roles: Collection[Role]) -> list[str]:
-    """Volunteers may reach a gateway under any URL of its cell, through DNS or a load balancer."""
-    urls = config.get_own_cell().gateway_urls if Role.GATEWAY in roles else []
-    return [host for url in urls if (host := urlsplit(url).hostname)]
-
-
-def _get_supplied_files(certificate_directory: Path, host: str) -> tuple[Path, Path]:
-    return certificate_directory / f"{host}.pem", certificate_directory / f"{host}.key"

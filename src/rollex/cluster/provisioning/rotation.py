@@ -19,12 +19,14 @@ from rollex.cluster.provisioning import roots
 from rollex.cluster.provisioning.certificates import check_certificate, issue_certificate
 from rollex.cluster.provisioning.changes import FleetChange
 from rollex.cluster.provisioning.directories import (
-    check_gateway_certificate,
     check_host_roles,
-    check_supplied_certificates,
     find_host_roles,
-    install_certificate,
     list_host_directories,
+)
+from rollex.cluster.provisioning.host_certificates import (
+    check_gateway_certificate,
+    check_supplied_certificates,
+    install_certificate,
 )
 from rollex.cluster.provisioning.keys import (
     PREPARED_DIRECTORY_NAME,
