@@ -206,6 +206,11 @@ class PromiseChecker:
             self._counters["ban between claim and seal"] += worker_id in self.claimed_worker_ids
         self._banned_worker_ids.add(worker_id)
         self._excluded_ids.update(key for key, owner in self._owners.items() if owner == worker_id)
+        self._counters["ban between preparation and commit"] += any(
+            worker_id in map(self._owners.get, sample_ids)
+            for key, sample_ids in self._prepared_batches.items()
+            if key not in self._batches and (key.epoch, key.step) == (self._epoch, self.version)
+        )
 
     def _record_lift(self, worker_id: int) -> None:
         """Only the lift of a verdict's ban pardons the worker's earlier samples."""
@@ -264,9 +269,8 @@ class PromiseChecker:
                 self._check_consumption(self._leases[sample_id])
             self._check_payloads(sample_ids)
             self._counters["batch of a rank above 0"] += bool(batch_id.rank and sample_ids)
-            self._counters[
-                "batch committed after a ban of its worker"
-            ] += not self._excluded_ids.isdisjoint(sample_ids)
+            is_excluded = not self._excluded_ids.isdisjoint(sample_ids)
+            require(not is_excluded, "P4a: committed after its worker's ban")
             self.claimed_worker_ids = []
         step_ids = [key for key in self._batches if key.step == batch_id.step]
         require(step_ids.index(batch_id) == index, "P3d: a batch has the wrong index")

@@ -16,7 +16,7 @@ CLIENT_COMMANDS = [command for command in COMMAND_TYPES if command is not Tick]
 RARE_PATHS = {
     "ban between claim and seal",
     "batch replayed after a restart",
-    "batch committed after a ban of its worker",
+    "ban between preparation and commit",
     "batch of a rank above 0",
     "publication without a dead rank",
     "blob collected",

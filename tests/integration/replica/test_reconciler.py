@@ -14,7 +14,7 @@ async def test_round_trip_of_a_report_counts_toward_the_interval():
         await asyncio.sleep(1.1 * CELL_REPORT_INTERVAL_S)
 
     root = Mock(query=AsyncMock(return_value=Mock(ban_count=0)), submit=submit_slowly)
-    cell = Mock(submit=AsyncMock(return_value=CellReport(1)))
+    cell = Mock(submit=AsyncMock(return_value=CellReport(1)), query=AsyncMock(return_value=0))
     task = asyncio.create_task(run_reconciler(root, cell, 1, []))
     await wait_until(lambda: root.query.call_count > 1)
     await cancel_task(task)

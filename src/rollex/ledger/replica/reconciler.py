@@ -60,4 +60,4 @@ async def _wait_for_update(
             update.cancel()
             ban_count.cancel()
             await asyncio.gather(update, ban_count, return_exceptions=True)
-    return await root.query(query)
+    return await root.query(query, wait_s=0)
