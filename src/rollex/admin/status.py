@@ -15,7 +15,7 @@ from rollex.admin.voters import describe_missing_pool, describe_tolerance, list_
 from rollex.cluster.clients import Clients
 from rollex.ledger.client.replica_protocol import RECOVERY_REASONS, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.cells import LOST_VERSIONS_PROBLEM
+from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, RECENT_SUSPENSION_MS
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.merging import merge_statuses
@@ -31,8 +31,6 @@ from rollex.protocol.queries import (
 
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
-# Longer than the interval at which the learner suspends a slow cell again.
-_RECENT_SUSPENSION_MS = 60_000
 
 
 class CellStatus(Struct):
@@ -238,7 +236,7 @@ async def get_cluster_status(clients: Clients) -> ClusterStatus:
             status.ahead_cell_indexes = await query_root(ListCellsAhead())
             status.unreachable_cell_indexes = await query_root(ListUnreachableCells())
             status.recently_unreachable_cell_indexes = await query_root(
-                ListUnreachableCells(_RECENT_SUSPENSION_MS)
+                ListUnreachableCells(RECENT_SUSPENSION_MS)
             )
     return status
 

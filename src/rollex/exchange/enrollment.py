@@ -12,7 +12,7 @@ from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.enrollment_pacing import charge_enrollment, charge_remote_enrollment
 from rollex.exchange.cell.scheduling import sessions
 from rollex.exchange.cell.state import Worker
-from rollex.exchange.root.cells import find_usable_cells
+from rollex.exchange.root.cells import find_destination_cells
 from rollex.exchange.root.invites import get_usable_invite, record_enrollment
 from rollex.exchange.state import HOST_CELL_INDEX, State
 from rollex.protocol.cells import Enrollment, ForwardedBan, get_worker_cell_index
@@ -103,7 +103,7 @@ def _choose_cell(state: State, account: str | None) -> int:
         return root.cell_indexes_by_account[account]
     if account in cell.accounts and cell.accounts[account].worker_ids:
         return HOST_CELL_INDEX
-    usable_cells = find_usable_cells(root, cell.time_ms)
+    usable_cells = find_destination_cells(root, cell.time_ms)
     sizes = [(remote.count_workers(), index) for index, remote in usable_cells.items()]
     return min([(len(cell.workers) - cell.moved_worker_count, HOST_CELL_INDEX), *sizes])[1]
 

@@ -13,7 +13,7 @@ from rollex.exchange.cell.scheduling.leases import abandon_sample
 from rollex.exchange.cell.scheduling.sessions import end_session
 from rollex.exchange.cell.scheduling.state import LeaseLoss
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.root.cells import find_usable_cells
+from rollex.exchange.root.cells import find_destination_cells
 from rollex.exchange.root.state import MoveSuspension
 from rollex.exchange.state import State
 from rollex.protocol.cells import Enrollment, ForwardedBan, TransferredCounts
@@ -33,7 +33,7 @@ _MAX_DESTINATION_SILENCE_MS = 60_000
 
 def begin_moves(state: State, command: MoveAccounts) -> None:
     cell, root, index = state.cell, state.root, command.cell_index
-    if index not in find_usable_cells(root, cell.time_ms):
+    if index not in find_destination_cells(root, cell.time_ms):
         raise RefusedError(
             Reason.CONFLICT, f"cell {index} is cell 0, is down, or is not read by the learner"
         )
@@ -53,7 +53,7 @@ def finish_moves(state: State) -> None:
     may be waiting for the stopped machines.
     """
     cell, moves = state.cell, state.root.moves
-    usable_cells = find_usable_cells(state.root, cell.time_ms)
+    usable_cells = find_destination_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.scheduling.step_duration_ms, _MIN_STALLED_STEP_MS)
     is_stalled = cell.time_ms - cell.batches.step.started_at_ms >= stall_ms
     checked_ids: set[int] | None = None

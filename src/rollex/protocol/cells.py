@@ -24,6 +24,8 @@ SAMPLE_IDS_PER_CELL = 10**13
 # A cell reports to the root this often, and counts as down once it has been silent for the timeout.
 CELL_REPORT_INTERVAL_S = 1.0
 CELL_TIMEOUT_MS = 4000
+# Longer than the interval at which the learner suspends a slow cell again.
+RECENT_SUSPENSION_MS = 60_000
 # The length of the longest leaderboard.
 RANKED_ACCOUNT_COUNT = MAX_SAMPLES_PER_COMMAND
 

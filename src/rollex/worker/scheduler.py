@@ -383,6 +383,9 @@ class Scheduler:
             self._submitter.entries and self._count_outbox_capacity() <= 0
         ):
             return IdleReason.OUTBOX_FULL
+        # Further samples would be stale by the time of their upload.
+        if self._submitter.estimate_upload_s() > self._prefetcher.step_duration_s / 2:
+            return IdleReason.OUTBOX_FULL
         return IdleReason.FAILING if now < self._failing_until else None
 
     def _count_missing_leases(self, now: float) -> int:

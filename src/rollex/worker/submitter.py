@@ -106,6 +106,10 @@ class Submitter:
     def find_oldest_request_time(self) -> float:
         return min((entry.sent_at for entry in self.entries.values()), default=math.inf)
 
+    def estimate_upload_s(self) -> float:
+        """Return how long the upload cap delays the last of the reveals that are not sent yet."""
+        return self._upload_pacer.estimate_duration_s(self.outbox_bytes - self.revealed_bytes)
+
     def resend_overdue(self, channel: Channel, timeout_s: float) -> None:
         for sample_id, entry in self.entries.items():
             is_overdue = channel.is_overdue(entry.sent_at, timeout_s * entry.resend_factor)

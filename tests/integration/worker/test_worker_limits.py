@@ -61,6 +61,25 @@ async def test_heartbeats_are_answered_while_a_reveal_waits_for_the_upload_cap(m
         assert len(grants) > 2
 
 
+async def test_worker_takes_no_lease_that_its_upload_cap_would_make_stale(monkeypatch):
+    link = WebSocketLink(upload_bytes_per_s=1)
+    monkeypatch.setattr(
+        "tests.support.volunteers.Worker", partial(Worker, upload_pacer=link.upload_pacer)
+    )
+    async with open_memory_cluster() as cluster:
+        volunteer = cluster.add_volunteer()
+        link.upload_pacer.charge_bytes(1000)
+        volunteer.permit_batches(1000)
+        await volunteer.wait_until(
+            lambda: (
+                (IdleReason.OUTBOX_FULL,) in volunteer.events["waiting"]
+                or len(volunteer.events["sample_finished"]) > 8
+            )
+        )
+        assert len(volunteer.events["sample_finished"]) <= 8
+    await link.close()
+
+
 @pytest.mark.parametrize("max_bytes", [1, 1000, 5000])
 async def test_outbox_exceeds_its_cap_only_with_a_single_sample(max_bytes):
     async with open_memory_cluster() as cluster:

@@ -253,3 +253,15 @@ def test_cell_refuses_a_root_that_has_lost_the_run():
     cells = TwoCells()
     with pytest.raises(RefusedError, match="the root with none"):
         cells.remote.apply(commands.FollowRoot(Exchange().query(GetCellUpdate(1))), 0)
+
+
+def test_no_account_goes_to_a_cell_that_the_learner_cannot_reach():
+    cells = TwoCells()
+    cells.add_credited_accounts(lab=1)
+    cells.apply(commands.ReportUnreachableCell(cells.epoch, 1))
+    assert cells.enroll_key("first") == 0
+    with pytest.raises(RefusedError, match="not read by the learner"):
+        cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.advance_time(70)
+    cells.reconcile_cell()
+    assert cells.enroll_key("second") == 1

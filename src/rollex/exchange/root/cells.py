@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from rollex.exchange.root.batches import confirm_batches
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.protocol.batches import KEY_PREFIX_BYTES, BatchId
-from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, CellReport
+from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, RECENT_SUSPENSION_MS, CellReport
 from rollex.protocol.commands import CommitBatch, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetCellUpdate
@@ -92,6 +92,15 @@ def find_usable_cells(state: RootState, time_ms: int) -> dict[int, RemoteCell]:
         index: cell
         for index, cell in state.remote_cells.items()
         if cell.is_up(time_ms) and (index < state.cell_count or not state.learner_tokens)
+    }
+
+
+def find_destination_cells(state: RootState, time_ms: int) -> dict[int, RemoteCell]:
+    """Return the usable cells that may get accounts: the learner has not lately failed on them."""
+    return {
+        index: cell
+        for index, cell in find_usable_cells(state, time_ms).items()
+        if cell.unreachable_until_ms <= max(0, time_ms - RECENT_SUSPENSION_MS)
     }
 
 
