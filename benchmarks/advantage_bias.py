@@ -62,6 +62,7 @@ def compute_advantages(
     yield "first part, 2 prior rewards", standardize(first_part, weights)
     weights = PRIOR_WEIGHT * (count_missing(first_part) == size - 1)
     yield "first part, prior if alone", standardize(first_part, weights)
+    yield "problem_set", standardize(first_part, PRIOR_WEIGHT)
     weights = count_missing(punctual)
     yield "punctual members, prior for missing", standardize(punctual, weights)
     weights = PRIOR_WEIGHT * (weights > 0)

@@ -104,21 +104,11 @@ def list_allowed_rewards(run, batch, sample, first_part, known_size):
     return allowed
 
 
-def is_baseline_allowed(run, sample, allowed_rewards, prior, known_size):
-    """The sample's group has at least `known_size` members."""
-    settings = run.history.settings
-    member_count = sample["baseline"][0] - sample["baseline"][3]
-    contexts = {t["max_context_lag"] > t["max_lag"] for t in run.history.trainers.values()}
-    is_alone = member_count == 1
-    may_have_prior = member_count < settings["group_size"] and (is_alone or any(contexts))
-    needs_prior = member_count < known_size and (is_alone or all(contexts))
-    priors = [prior] * may_have_prior + [None] * (not needs_prior)
-    if settings.get("baseline") == "problem_set":
-        priors = [prior]
+def is_baseline_allowed(run, sample, allowed_rewards, prior):
+    used_prior = prior if run.history.settings.get("baseline") == "problem_set" else None
     return any(
-        math.dist(compute_baseline(rewards, each), sample["baseline"]) < 1e-6
+        math.dist(compute_baseline(rewards, used_prior), sample["baseline"]) < 1e-6
         for rewards in allowed_rewards
-        for each in priors
     )
 
 
@@ -153,7 +143,7 @@ def check_baselines(run, inherited_group_ids):
             allowed = any_rewards
             if first_part:
                 allowed = list_allowed_rewards(run, batch, sample, first_part, size)
-            if not is_baseline_allowed(run, sample, allowed, priors.get(batch["step"]), size):
+            if not is_baseline_allowed(run, sample, allowed, priors.get(batch["step"])):
                 return False
         return True
 

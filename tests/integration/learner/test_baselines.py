@@ -1,6 +1,7 @@
 """The baselines of split groups, and the prior from a problem set's earlier rewards."""
 
 import itertools
+import math
 
 import pytest
 
@@ -65,25 +66,33 @@ async def test_advantage_does_not_depend_on_when_its_sample_ends(settings, early
 
 
 @pytest.mark.parametrize("settings", [{}, {"max_context_lag": None}])
-async def test_single_early_member_is_compared_with_the_earlier_rewards(settings):
-    samples = await seal_parts(await create_harness(**settings), [1.0] * 4, [[0], [1, 2, 3]])
+@pytest.mark.parametrize("early_count", [1, 2, 3])
+async def test_rewards_that_do_not_depend_on_length_give_it_no_gradient(settings, early_count):
+    """Over all outcomes of a hard problem, each member's advantages sum to 0, early or late."""
+    harness = await create_harness(earlier_rewards=(1.0, 1.0, 1.0, 0.0), **settings)
+    parts, means = [[*range(early_count)], [*range(early_count, GROUP_SIZE)]], [0.0] * GROUP_SIZE
+    for rewards in itertools.product((0.0, 1.0), repeat=GROUP_SIZE):
+        probability = math.prod(0.1 if reward else 0.9 for reward in rewards)
+        for index, sample in enumerate(await seal_parts(harness, rewards, parts)):
+            means[index] += probability * sample.advantage
+    assert means == pytest.approx([0] * GROUP_SIZE, abs=1e-6)
+
+
+@pytest.mark.parametrize("settings", [{}, {"max_context_lag": None}])
+async def test_problem_set_compares_a_single_early_member_with_the_earlier_rewards(settings):
+    harness = await create_harness(baseline=BaselineKind.PROBLEM_SET, **settings)
+    samples = await seal_parts(harness, [1.0] * 4, [[0], [1, 2, 3]])
     # The rewards are 1, and twice those of the earlier step, whose mean is 0.25.
     baseline = samples[0].baseline
     assert (baseline.count, baseline.prior_count, baseline.mean) == (3, 2, pytest.approx(0.5))
     assert samples[0].advantage == pytest.approx(1, abs=1e-4)
 
 
-@pytest.mark.parametrize(
-    ("settings", "first_advantage"),
-    [({"earlier_rewards": ()}, 0), ({"max_context_lag": None}, 1)],
-    ids=["step 0", "no context"],
-)
-async def test_split_group_without_a_prior_is_compared_with_its_first_part(
-    settings, first_advantage
-):
+@pytest.mark.parametrize("settings", [{}, {"earlier_rewards": ()}, {"max_context_lag": None}])
+async def test_split_group_without_a_prior_is_compared_with_its_first_part(settings):
     harness = await create_harness(**settings)
     samples = await seal_parts(harness, [1.0, 0.0, 1.0, 0.0], [[0], [1, 2, 3]])
-    expected = [first_advantage, -1, 0, -1]
+    expected = [0, -1, 0, -1]
     assert [sample.advantage for sample in samples] == pytest.approx(expected, abs=1e-4)
 
 
@@ -93,7 +102,7 @@ async def test_single_members_are_a_signal_only_if_no_group_compares_rewards(
     settings, has_whole_groups
 ):
     """Each problem is always right or always wrong, which only a group can show."""
-    harness = await create_harness(**settings)
+    harness = await create_harness(baseline=BaselineKind.PROBLEM_SET, **settings)
     for step in range(4):
         await seal_rewards(harness, harness.lease_tasks(GROUP_SIZE)[:1], [float(step % 2)])
         if has_whole_groups:

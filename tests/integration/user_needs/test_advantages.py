@@ -115,7 +115,7 @@ async def test_late_members_of_a_split_group_are_compared_with_its_first_part(tm
                     )
                     member_count = baseline.count - baseline.prior_count
                     assert member_count in (first_count, first_count + 1)
-                    assert baseline.prior_count == (2 if client.step and member_count < 64 else 0)
+                    assert baseline.prior_count == 0
                     late_count += member_count > first_count and client.step > 0
                 if first_counts and client.step == 0:
                     await client.publish_version(build_trainer_state(1))

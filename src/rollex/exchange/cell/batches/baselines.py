@@ -2,7 +2,8 @@
 
 The gradient is unbiased only if the companions of a sample do not depend on its own length. So all
 members of a split group, early or late, are compared with those that were verified at its first
-seal. See journal/advantage-baseline.md.
+seal. Whether a group is split depends on its lengths too, so that never decides the use of the
+prior. See journal/advantage-baseline.md.
 """
 
 from bisect import bisect_right
@@ -37,12 +38,12 @@ def add_baselines(
     parts: list[tuple[Group, list[Sample]]],
 ) -> None:
     """Fill `batch.baselines` and `batch.set_rewards`, given the members of each of its groups."""
-    set_stops, priors = list_set_stops(state), state.reward_priors
-    has_prior = state.settings.baseline is _PROBLEM_SET
+    set_stops = list_set_stops(state)
+    priors = state.reward_priors if state.settings.baseline is _PROBLEM_SET else {}
     set_rewards: defaultdict[str, list[float | None]] = defaultdict(list)
     for group, claim, sample_ids in whole_parts:
         key = build_scorer_key(set_stops, group)
-        if has_prior and (prior := priors.get(key, _NO_REWARDS)).count:
+        if (prior := priors.get(key, _NO_REWARDS)).count:
             baseline = _build_baseline(claim.statistics, prior)
             batch.baselines |= dict.fromkeys(sample_ids, baseline)
         add_set_rewards(batch.set_rewards, key, claim.statistics)
@@ -55,8 +56,8 @@ def add_baselines(
             companions = add_rewards(group.statistics, [each.reward for each in verified])
             group.first_part = FirstPart(group.statistics, rewards, companions)
         if group.first_part is not None:
-            _add_split_baselines(state, batch, group, group.first_part, members, prior)
-        elif has_prior and prior.count:
+            _add_split_baselines(state, batch, group.first_part, members, prior)
+        elif prior.count:
             baseline = _build_baseline(statistics, prior)
             for sample in members:
                 batch.baselines[sample.sample_id] = baseline
@@ -78,7 +79,6 @@ def discard_unsealed_first_part(state: CellState, group: Group) -> None:
 def _add_split_baselines(
     state: CellState,
     batch: BatchContents,
-    group: Group,
     first_part: FirstPart,
     members: list[Sample],
     prior: GroupStatistics,
@@ -89,20 +89,11 @@ def _add_split_baselines(
             rewards = {k: each for k, each in rewards.items() if workers[each[0]].ban_index is None}
             companions = add_rewards(first_part.consumed, [each[1] for each in rewards.values()])
             break
-    settings = state.settings
-    # Without context, late members are lost, and a prior rewards length on hard problems. So only
-    # a sample that has no companion, and otherwise no gradient, gets it then.
-    sufficient_count = len(group.holder_ids)
-    if sufficient_count > 2 and settings.context_lag_limit <= settings.max_lag:
-        sufficient_count = 2
     for sample in members:
         known = rewards.get(sample.task_id)
         is_included = known is not None and known[1] == sample.reward
         statistics = companions if is_included else add_rewards(companions, (sample.reward,))
-        has_prior = statistics.count < sufficient_count or settings.baseline is _PROBLEM_SET
-        batch.baselines[sample.sample_id] = _build_baseline(
-            statistics, prior if has_prior else _NO_REWARDS
-        )
+        batch.baselines[sample.sample_id] = _build_baseline(statistics, prior)
 
 
 def _build_baseline(statistics: GroupStatistics, prior: GroupStatistics) -> Baseline:
