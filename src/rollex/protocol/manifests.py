@@ -2,7 +2,6 @@
 
 import math
 import mmap
-import statistics
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -91,9 +90,11 @@ def list_snapshots(artifacts: Iterable[Artifact]) -> list[Artifact]:
 
 
 def estimate_step_delta_bytes(artifacts: list[Artifact]) -> int:
-    """Return the bytes per version of the slowest link that can follow the step deltas."""
+    """Return the bytes per version of the slowest link that can follow the step deltas.
+
+    It is their mean, so that a number of versions times the result bounds the bytes that are kept.
+    """
     step_sizes = [artifact.file.size for artifact in artifacts if artifact.is_step_delta]
     largest_bytes = max((artifact.file.size for artifact in artifacts), default=0)
-    return max(
-        1, statistics.median_high(step_sizes or [0]), largest_bytes // _MAX_STEPS_PER_SNAPSHOT
-    )
+    mean_bytes = sum(step_sizes) // max(1, len(step_sizes))
+    return max(1, mean_bytes, largest_bytes // _MAX_STEPS_PER_SNAPSHOT)

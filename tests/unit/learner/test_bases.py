@@ -7,6 +7,7 @@ import threading
 import pytest
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
+from rollex.learner.batches import TrainerState
 from rollex.protocol.commands import AddMergedDelta, AddSnapshot
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.manifests import Weights, estimate_step_delta_bytes, list_snapshots
@@ -74,6 +75,14 @@ async def test_storage_stays_within_the_stated_bound(run):
         assert sum(artifact.file.size for artifact in artifacts) < 8 * MODEL_BYTES
     assert run.list_merged_deltas()[0][0] > 0
     assert run.state.cell.stagings == {}
+
+
+async def test_storage_stays_within_the_bound_if_most_steps_change_nothing(run):
+    for _ in range(450):
+        await run.publish_versions(2)
+        for _ in range(3):
+            await run.learner.publish_version(TrainerState(run.history[-1], b"checkpoint"))
+        assert sum(artifact.file.size for artifact in run.manifest.artifacts) < 8 * MODEL_BYTES
 
 
 @pytest.mark.parametrize("delayed_type", [AddMergedDelta, AddSnapshot])
