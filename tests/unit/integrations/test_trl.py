@@ -13,6 +13,7 @@ from tests.support.int8_models import write_seeded_model
 trl = pytest.importorskip("trl")
 
 import torch  # noqa: E402
+from accelerate import Accelerator, DistributedType  # noqa: E402
 from transformers import AutoModelForCausalLM  # noqa: E402
 
 from rollex.policies import load_policy  # noqa: E402
@@ -230,6 +231,15 @@ def test_ranks_sum_their_gradients_in_the_same_order_in_every_step(client, tmp_p
 def test_setting_is_refused(client, tmp_path, options):
     with pytest.raises(ConfigError, match=f"GRPOConfig.{next(iter(options))}"):
         create_trainer(client, tmp_path, **options)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("mixed_precision", "fp16"), ("distributed_type", DistributedType.FSDP)]
+)
+def test_option_of_accelerate_launch_is_refused(client, tmp_path, monkeypatch, name, value):
+    monkeypatch.setattr(Accelerator, name, value)
+    with pytest.raises(ConfigError, match=f"accelerate's {name} is"):
+        create_trainer(client, tmp_path)
 
 
 def test_other_trl_release_is_refused(client, tmp_path, monkeypatch):

@@ -16,6 +16,7 @@ SUPPORTED_TRL_RELEASE = "1.21"
 _SAMPLING = "workers generate the samples, with run.sampling"
 _REWARDS = "the ledger computes the advantages, with run.baseline"
 _EVALUATION = "TRL generates nothing; use a held-out set of the run, or evaluate_version"
+_UNSHARDED = "several ranks need DistributedDataParallel"
 # By parameter: its only allowed value, and the reason.
 _REQUIRED_VALUES: dict[str, tuple[object, str]] = {
     "num_iterations": (1, "each sample may be trained on only once"),
@@ -82,12 +83,19 @@ def check_config(args: Any, settings: RunSettings) -> None:
     ]
     if args.max_steps <= 0:
         errors.append(f"max_steps is {args.max_steps}; expected the last version to publish")
-    distributed_type = args.distributed_state.distributed_type.value
-    is_sharded = args.fsdp or args.deepspeed or args.parallelism_config
-    if is_sharded or distributed_type not in _UNSHARDED_DISTRIBUTED_TYPES:
-        errors.append(
-            f"fsdp, deepspeed or parallelism_config is set, or distributed_type {distributed_type} "
-            "is unsupported; several ranks need DistributedDataParallel"
-        )
+    if args.fsdp or args.deepspeed or args.parallelism_config:
+        errors.append(f"fsdp, deepspeed or parallelism_config is set; {_UNSHARDED}")
     if errors:
         raise ConfigError("\n".join(f"GRPOConfig.{error}" for error in errors))
+
+
+def check_accelerator(accelerator: Any) -> None:
+    """The options of `accelerate launch` take effect without showing in `GRPOConfig`."""
+    if accelerator.mixed_precision == "fp16":
+        raise ConfigError(f"accelerate's mixed_precision is 'fp16': {_REQUIRED_VALUES['fp16'][1]}")
+    distributed_type = accelerator.distributed_type.value
+    if distributed_type not in _UNSHARDED_DISTRIBUTED_TYPES or accelerator.parallelism_config:
+        raise ConfigError(
+            f"accelerate's distributed_type is {distributed_type}, and its parallelism_config "
+            f"{accelerator.parallelism_config}; {_UNSHARDED}"
+        )

@@ -15,7 +15,7 @@ from transformers.optimization import GreedyLR
 from transformers.trainer import SCHEDULER_NAME
 
 from rollex.integrations.trl.batches import OffPolicyGRPOTrainer, Row, create_row
-from rollex.integrations.trl.config import check_config
+from rollex.integrations.trl.config import check_accelerator, check_config
 from rollex.integrations.trl.restoring import (
     IDENTIFIER_PREFIX,
     ExtraTensors,
@@ -99,6 +99,10 @@ class RollexGRPOTrainer(OffPolicyGRPOTrainer):
         # The steps of the schedule that earlier runs have taken.
         self._schedule_offset = 0
         self._has_started = False
+
+    def create_accelerator_and_postprocess(self) -> None:
+        super().create_accelerator_and_postprocess()
+        check_accelerator(self.accelerator)
 
     def train(self, resume_from_checkpoint: object = None, **options: Any) -> Any:
         """Train until version `max_steps`, from the checkpoint that the ledger names."""

@@ -22,6 +22,15 @@ PROBE_TEXT = " Ünïcode e\u0301, 数学 and  1,234.5 's .\n\n\tdef f(): pass �
 _MAX_DECOMPRESSED_BYTES = 2**28
 # Options of `apply_chat_template` that are not variables of the template.
 _TOKENIZATION_OPTIONS = ("chat_template", "tokenize", "return_dict", "sanitize_control_tokens")
+# Those that change its result, which `StoredTokenizer` does not implement.
+_UNSUPPORTED_OPTIONS = (
+    "padding",
+    "truncation",
+    "max_length",
+    "tokenizer_kwargs",
+    "return_tensors",
+    "return_assistant_tokens_mask",
+)
 _SAMPLE_CONFIG = {
     "model_type": "qwen2",
     "vocab_size": 256,
@@ -96,6 +105,15 @@ def create_model_file(
     spec = msgspec.structs.replace(spec, unicode_tables=stored.unicode_tables)
     digest = compute_reference_digest(architecture)
     return ModelFile(MODEL_FILE_FORMAT, architecture, digest, spec, files.contents)
+
+
+def check_template_options(model_file: ModelFile) -> None:
+    variables = model_file.tokenizer.template_variables
+    if names := [name for name in _UNSUPPORTED_OPTIONS if variables.get(name)]:
+        raise ConfigError(
+            f"the policy 'int8' does not apply {', '.join(names)} of chat_template_kwargs; remove "
+            "that, or use the policy 'huggingface'"
+        )
 
 
 def create_sample_file() -> bytes:

@@ -15,6 +15,7 @@ from rollex.policies.int8.engine import Int8Engine
 from rollex.policies.int8.export import dequantize_parameters, export_model
 from rollex.policies.int8.model_file import (
     PROBE_TEXT,
+    check_template_options,
     create_model_file,
     create_sample_file,
     decode_model_file,
@@ -76,6 +77,8 @@ class Int8Policy(EpisodeTextPolicy):
         self._engine_settings = EngineOptions(thread_count=count_usable_cores()), 1
 
     def create_policy_file(self) -> bytes:
+        """Only a new run is refused, since an existing one cannot change its policy's options."""
+        check_template_options(self._file)
         return encode_model_file(self._file)
 
     def start_engine(self, options: EngineOptions, sampling: SamplingParameters) -> str:

@@ -138,3 +138,17 @@ def test_printed_list_is_the_same_on_every_python(tmp_path):
 def test_error_does_not_print_the_policy_file():
     with pytest.raises(PluginError, match=r"refuses the options \{\}"):
         load_policy(PluginSpec("int8").add_policy_file(b"data"))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"truncation": True, "max_length": 2000},
+        {"tokenizer_kwargs": {"padding_side": "left"}},
+    ],
+)
+def test_template_option_that_would_be_ignored_is_refused_for_a_new_run(tmp_path, options):
+    model = prompts.write_model(tmp_path, *LAYOUTS["generation tag"], **SHAPE)
+    policy = Int8Policy(model, chat_template_kwargs=options)
+    with pytest.raises(ConfigError, match=f"does not apply {next(iter(options))}"):
+        policy.create_policy_file()
