@@ -324,3 +324,4 @@ def run_reconciler(cluster: Cluster) -> Process:
             yield from ledger.call(commands.ReportUnreachableCell(update.view.epoch, 1))
             yield from ledger.call(commands.ReportLearnerError(update.view.epoch, 0, "simulation"))
             yield from ledger.call(commands.ReleaseCheckpoint("uncommitted"))
+            yield from ledger.call(commands.ForgetCheckpoints(["uncommitted"]))

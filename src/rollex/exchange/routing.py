@@ -13,7 +13,7 @@ from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.cell.verification import assignments, votes
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import cells, evidence, invites, learner, releases
-from rollex.exchange.root.backups import release_checkpoint
+from rollex.exchange.root.backups import forget_checkpoints, release_checkpoint
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.protocol import commands, operations, queries
@@ -130,6 +130,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
     commands.ReleaseCheckpoint: lambda state, command: release_checkpoint(state.root, command),
+    commands.ForgetCheckpoints: lambda state, command: forget_checkpoints(state.root, command),
     commands.ReportLearnerError: lambda state, command: learner.record_error(
         state.root, command, state.cell.time_ms
     ),

@@ -62,6 +62,7 @@ from rollex.protocol.batches import BatchId, StepPhase
 from rollex.protocol.commands import (
     ClaimScope,
     FinishStep,
+    ForgetCheckpoints,
     SealRequest,
 )
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
@@ -87,6 +88,8 @@ T = TypeVar("T")
 Screen = Callable[[list[TrainingSample]], Iterable[int]]
 
 _WAIT_COUNT_INTERVAL_S = 1.0
+# A new session lists this many released checkpoints again, since a crash undoes deletions.
+_RELISTED_URI_COUNT = 256
 _WAIT_SECONDS = Counter("rollex_learner_wait_seconds", "Time spent waiting for claimed samples")
 _SEALED_SAMPLES = Counter("rollex_learner_sealed_samples", "Samples sealed, without replayed ones")
 _VERSION = Gauge("rollex_learner_version", "The base version of the step in progress")
@@ -422,7 +425,11 @@ class LearnerClient(LoopOwner):
         """
         deferred = self._versions.deferred_checkpoint
         was_pending = deferred.is_pending
-        uris = set(await self._ledger.query(ListReleasedCheckpoints()))
+        listed = await self._ledger.query(ListReleasedCheckpoints())
+        handled = [uri for uri in listed[:-_RELISTED_URI_COUNT] if uri in self._released_uris]
+        if len(handled) >= _RELISTED_URI_COUNT:
+            await self._ledger.submit(ForgetCheckpoints(handled))
+        uris = set(listed)
         new_uris, self._released_uris = uris - self._released_uris, uris
         return deferred.select_deletable_uris(new_uris) if was_pending else new_uris
 

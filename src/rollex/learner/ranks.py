@@ -5,6 +5,7 @@ import secrets
 
 from rollex.learner.batches import Rank
 from rollex.learner.claims import POLL_S
+from rollex.learner.launches import read_launch_id
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import StepPhase
 from rollex.protocol.commands import JoinSession, OpenSession, Resumption
@@ -44,7 +45,15 @@ async def enter_session(
     nonce = secrets.randbits(63)
     if rank.index == 0:
         return await ledger.submit(
-            OpenSession(rank.session_token, settings, rank.count, nonce, cell_count, reservation)
+            OpenSession(
+                rank.session_token,
+                settings,
+                rank.count,
+                nonce,
+                cell_count,
+                reservation,
+                read_launch_id(),
+            )
         )
     command = JoinSession(rank.session_token, rank.index, rank.count, nonce, cell_count)
     while True:

@@ -327,7 +327,8 @@ class OpenSession(Command[Resumption]):
     """Fences every earlier learner, releases its claims, and joins as rank 0.
 
     `token` is random per session, and shared by its ranks. `nonce` is random per call. The learner
-    reads the first `cell_count` cells.
+    reads the first `cell_count` cells. A supervisor's restarts share `launch_id`, which is refused
+    once another launch has followed it.
     """
 
     role = Role.LEARNER
@@ -339,6 +340,7 @@ class OpenSession(Command[Resumption]):
     nonce: int = 0
     cell_count: int = 1
     reservation: DiskReservation = DiskReservation()
+    launch_id: int | None = None
 
 
 class ReserveSpace(Command[None]):
@@ -543,6 +545,14 @@ class ReleaseCheckpoint(Command[None]):
     role = Role.LEARNER
 
     uri: str
+
+
+class ForgetCheckpoints(Command[None]):
+    """Stops listing released checkpoints that a trainer has been told to delete."""
+
+    role = Role.LEARNER
+
+    uris: list[str]
 
 
 class ReportLearnerError(Command[None]):

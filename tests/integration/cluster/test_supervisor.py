@@ -38,6 +38,22 @@ async def test_a_crash_is_restarted_and_takes_its_descendants_with_it(supervisor
     assert process.consecutive_crash_count == process.crash_count == 1
 
 
+async def test_only_automatic_restarts_share_a_launch_id(supervisor, tmp_path):
+    def list_launch_ids():
+        return process.log_path.read_text().splitlines()
+
+    script = "print(os.environ['ROLLEX_LAUNCH_ID'] + '\\n', end=''); time.sleep(600)"
+    process = start_script(supervisor, tmp_path, script)
+    await wait_until(list_launch_ids)
+    os.kill(process.pid, signal.SIGKILL)
+    await wait_until(lambda: len(list_launch_ids()) == 2)
+    await supervisor.stop_processes([process])
+    supervisor.start_process(process)
+    await wait_until(lambda: len(list_launch_ids()) == 3)
+    first, restarted, new = list_launch_ids()
+    assert first == restarted != new
+
+
 @pytest.mark.parametrize(
     "code", [ExitCode.SUCCESS, ExitCode.INVALID_CONFIGURATION, ExitCode.REFUSED]
 )

@@ -44,7 +44,8 @@ def test_restored_ledger_releases_no_checkpoint_of_a_later_backup():
     assert released_uris.isdisjoint(later_uris)
 
 
-def test_list_of_released_checkpoints_is_bounded():
+def test_list_of_released_checkpoints_is_bounded(monkeypatch):
+    monkeypatch.setattr("rollex.exchange.root.backups._MAX_RELEASED_CHECKPOINT_COUNT", 256)
     harness = CheckpointHarness()
     harness.is_external = True
     publish_checkpoints(harness, 300)

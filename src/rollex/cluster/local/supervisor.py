@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rollex.cluster.exit_codes import REFUSAL_MARKER_VARIABLE, ExitCode
+from rollex.learner.launches import LAUNCH_ID_VARIABLE
 from rollex.runtime import run_with_restarts
 
 ROLLEX_COMMAND = (sys.executable, "-P", "-m", "rollex")
@@ -46,6 +47,8 @@ class Process:
     # For a command whose launcher may replace its exit code: where a run creates its marker.
     marker_directory: Path | None = None
     refusal_marker_path: Path | None = None
+    # Shared by a run and its automatic restarts.
+    launch_id: str = ""
     # The exit code of the last run, negative for a signal; None while it runs.
     exit_code: int | None = None
     crash_count: int = 0
@@ -89,13 +92,16 @@ class Supervisor:
             self._monitor.cancel()
             self._reaper.communicate()
 
-    def start_process(self, process: Process) -> None:
+    def start_process(self, process: Process, *, is_restart: bool = False) -> None:
         """Start `process` unless it is running."""
         self.processes[process.name] = process
         self._collect_exit(process)
         if process.child is not None:
             return
         environment = {**_DEFAULT_ENVIRONMENT, **os.environ, **process.environment}
+        if not is_restart:
+            process.launch_id = secrets.token_hex(16)
+        environment[LAUNCH_ID_VARIABLE] = process.launch_id
         if process.marker_directory is not None:
             # Each run has its own, because it may fence the ranks that outlive an earlier launcher.
             name = f"{process.name}-{secrets.token_hex(8)}.refused"
@@ -147,7 +153,7 @@ class Supervisor:
 
     def _restart_process(self, process: Process) -> None:
         try:
-            self.start_process(process)
+            self.start_process(process, is_restart=True)
         except OSError as error:
             _logger.error("cannot restart %s: %s", process.name, error)
             process.restart_at_s = time.monotonic() + MAX_RESTART_DELAY_S

@@ -5,14 +5,15 @@ from itertools import chain
 
 from rollex.exchange.root.state import KeptCheckpoint, PinnedArtifact, RootState
 from rollex.exchange.uploads import Staging, StoreState, end_staging, pin_blobs
-from rollex.protocol.commands import EndStaging, RecordBackup, ReleaseCheckpoint
+from rollex.protocol.commands import EndStaging, ForgetCheckpoints, RecordBackup, ReleaseCheckpoint
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import UNKNOWN_CHECKPOINTS, Checkpoint
 
 # A backup that failed is never reported as complete. One that is running outlasts this limit.
 _MAX_STARTED_BACKUP_COUNT = 8
 _MAX_COPIED_BACKUP_COUNT = 24
-_MAX_RELEASED_CHECKPOINT_COUNT = 256
+# For a trainer that never lists them. One that does also submits `ForgetCheckpoints`.
+_MAX_RELEASED_CHECKPOINT_COUNT = 16_384
 
 
 def record_backup(
@@ -82,6 +83,13 @@ def release_checkpoint(state: RootState, command: ReleaseCheckpoint) -> None:
     if command.uri not in state.known_checkpoint_uris:
         state.known_checkpoint_uris.append(command.uri)
         record_checkpoint_uris(state)
+
+
+def forget_checkpoints(state: RootState, command: ForgetCheckpoints) -> None:
+    uris = set(command.uris)
+    state.known_checkpoint_uris = [uri for uri in state.known_checkpoint_uris if uri not in uris]
+    # A trainer may have used one of them again.
+    record_checkpoint_uris(state)
 
 
 def _merge_failed_backups(state: RootState, backup_id: int, running_ids: Container[int]) -> None:

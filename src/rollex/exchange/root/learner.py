@@ -21,6 +21,12 @@ def check_epoch(state: RootState, epoch: int) -> None:
 def open_session(state: RootState, stores: StoreState, command: OpenSession) -> Resumption:
     _, checkpoint = state.get_run()
     if command.token not in state.learner_tokens:
+        if command.launch_id in state.launch_ids[:-1]:
+            raise RefusedError(
+                Reason.FENCED,
+                "a newer learner has replaced this launch, so its restart may not open a session; "
+                "to replace that learner, stop this supervisor and start it again",
+            )
         _check_fixed_settings(state, command.settings)
         _check_cell_count(state, command.cell_count)
         needs_exact_replay = (
@@ -35,6 +41,9 @@ def open_session(state: RootState, stores: StoreState, command: OpenSession) -> 
             )
         state.learner_tokens.append(command.token)
         del state.learner_tokens[:-_REMEMBERED_LEARNER_TOKENS]
+        launch_id = command.token if command.launch_id is None else command.launch_id
+        if launch_id not in state.launch_ids[-1:]:
+            state.launch_ids = [*state.launch_ids, launch_id][-_REMEMBERED_LEARNER_TOKENS:]
         state.epoch += 1
         state.rank_count, state.cell_count = command.rank_count, command.cell_count
         state.reservation = command.reservation

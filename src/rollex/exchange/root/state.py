@@ -216,6 +216,8 @@ class RootState(Struct):
     first_recorded_step: int = 0
     # The first step that had no batch when `max_lag` last changed.
     max_lag_start_step: int = 0
+    # Of the last learners, oldest first. One without a `launch_id` has its token here.
+    launch_ids: list[int] = []
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
