@@ -82,7 +82,7 @@ async def test_storage_stays_within_the_bound_if_most_steps_change_nothing(run):
         await run.publish_versions(2)
         for _ in range(3):
             await run.learner.publish_version(TrainerState(run.history[-1], b"checkpoint"))
-        assert sum(artifact.file.size for artifact in run.manifest.artifacts) < 8 * MODEL_BYTES
+        assert sum(artifact.file.size for artifact in run.manifest.artifacts) < 7.2 * MODEL_BYTES
 
 
 @pytest.mark.parametrize("delayed_type", [AddMergedDelta, AddSnapshot])

@@ -14,6 +14,8 @@ _MIN_SNAPSHOT_COUNT = 2
 _MAX_SNAPSHOT_COUNT = 4
 # The routes from versions whose snapshots are deleted may take the space of this many snapshots.
 _RETURN_ROUTE_SNAPSHOT_COUNT = 2
+# They get less if all files would then exceed the space of this many.
+_TOTAL_SNAPSHOT_COUNT = 7
 
 
 def find_delivery_artifacts(state: RootState) -> set[Artifact]:
@@ -47,7 +49,11 @@ def find_delivery_artifacts(state: RootState) -> set[Artifact]:
     for artifact in starts:
         kept.update(list_onward_route(artifact))
 
-    free_bytes = _RETURN_ROUTE_SNAPSHOT_COUNT * snapshots[-1].file.size
+    snapshot_bytes, kept_bytes = snapshots[-1].file.size, sum(each.file.size for each in kept)
+    free_bytes = min(
+        _RETURN_ROUTE_SNAPSHOT_COUNT * snapshot_bytes,
+        _TOTAL_SNAPSHOT_COUNT * snapshot_bytes - kept_bytes,
+    )
     for base_version, delta in sorted(next_deltas.items(), reverse=True):
         if delta.is_merged_delta and base_version not in bases:
             route = set(list_onward_route(delta))
