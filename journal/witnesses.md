@@ -25,7 +25,7 @@ A random first term would have served too, through the existing term gaps. But t
 | Every server that was ever seen | One retired host would stop each reboot |
 | One report, and then 1 s for the others; 10 s if that report is over 5 s behind the log's end | Chosen. Without a gateway or verifier, nothing trains anyway |
 
-A standby verifier on a ledger machine is rolled back together with that machine's log, and would confirm it. Its reports always count as behind.
+A standby verifier on a ledger machine is rolled back together with that machine's log, and would confirm it. Its reports can stop a recovery, but [end the wait](bug-354-late-witness.md) only in a cell that has had no other witness.
 
 ## Cost
 

@@ -15,8 +15,9 @@ class Record(Struct, frozen=True, array_like=True):
     entries: list[Entry]
     commit_index: int = 0
     has_lost_data: bool = False
-    # Whether a witness has ever reported to this node.
+    # Whether a witness has ever reported to this node, and whether an independent one has.
     has_witness: bool = False
+    has_independent_witness: bool = False
 
 
 class Write(Struct, frozen=True):
@@ -57,6 +58,7 @@ class DurableState(Struct):
     has_lost_data: bool = True
     has_lost_blobs: bool = False
     has_witness: bool = False
+    has_independent_witness: bool = False
     # Whether a marker shows that the node has been a voter since its machine's start.
     has_marker: bool = False
 
@@ -92,6 +94,7 @@ class Replay:
         record = self._last_record
         state = DurableState(record.term, record.voted_for, record.snapshot)
         state.has_witness, state.has_marker = record.has_witness, self.marker is not None
+        state.has_independent_witness = record.has_independent_witness
         covered_count = record.snapshot.index + 1 - self._first_index
         if covered_count >= 0:
             state.entries = self._entries[covered_count:]

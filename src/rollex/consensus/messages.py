@@ -94,6 +94,7 @@ class ProbeReply(_Message, frozen=True):
     has_witness: bool = False
     # Whether the sender's marker or a witness shows that the cluster has had a log.
     has_run_before: bool = False
+    has_independent_witness: bool = False
 
 
 class Fetch(_Message, frozen=True):

@@ -27,7 +27,7 @@ from rollex.consensus.messages import (
 )
 from rollex.consensus.recovery import Recovery, answer_fetch, answer_probe
 from rollex.consensus.state import State
-from rollex.consensus.witnesses import CommitPoint
+from rollex.consensus.witnesses import WitnessReport
 
 
 @dataclass
@@ -113,10 +113,10 @@ class Node:
             if recovery is not None:
                 recovery.observe_leader(peer_index)
 
-    def receive_witness_report(self, points: list[CommitPoint]) -> None:
-        self.state.record_witness()
+    def receive_witness_report(self, report: WitnessReport) -> None:
+        self.state.record_witness(is_independent=report.is_independent)
         if self.recovery is not None:
-            self.recovery.handle_witness_report(points)
+            self.recovery.handle_witness_report(report)
 
     def receive(self, message: Message) -> None:
         state = self.state

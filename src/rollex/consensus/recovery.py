@@ -22,7 +22,7 @@ from collections.abc import Collection
 from rollex.consensus.log import GENERATION_SIZE, Position
 from rollex.consensus.messages import Append, Fetch, FetchReply, Probe, ProbeReply
 from rollex.consensus.state import State
-from rollex.consensus.witnesses import CommitPoint, WitnessReports
+from rollex.consensus.witnesses import WitnessReport, WitnessReports
 
 # The time, in election timeouts, that a quorum of peers gets to elect a leader on its own.
 ELECTION_WAIT_TIMEOUTS = 3
@@ -46,6 +46,7 @@ def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
         state.known_commit_index > 0,
         state.has_witness,
         state.has_run_before,
+        state.has_independent_witness,
     )
     state.send(probe.sender, reply)
 
@@ -120,10 +121,14 @@ class Recovery:
             return False
         if state.now_ms < state.config.witness_wait_ms:
             return True
-        has_witness = state.has_witness or any(r.has_witness for r in self._peer_replies.values())
+        nodes: list[State | ProbeReply] = [state, *self._peer_replies.values()]
+        has_witness = any(node.has_witness for node in nodes)
         has_entries = position.log_index > 0 and not position.is_restored_snapshot
         is_required = has_witness and has_entries and not self._is_witness_optional
-        return is_required and not self._witnesses.are_sufficient(state.log)
+        needs_independent = any(node.has_independent_witness for node in nodes)
+        return is_required and not self._witnesses.are_sufficient(
+            state.log, needs_independent=needs_independent
+        )
 
     @property
     def _has_voting_quorum(self) -> bool:
@@ -154,9 +159,9 @@ class Recovery:
         self._may_start_empty_until_ms = self._state.now_ms + PERMISSION_TIMEOUT_MS
         self._update_target()
 
-    def handle_witness_report(self, points: list[CommitPoint]) -> None:
-        self._witnesses.add_report(points)
-        self._state.has_run_before |= bool(points)
+    def handle_witness_report(self, report: WitnessReport) -> None:
+        self._witnesses.add_report(report)
+        self._state.has_run_before |= bool(report.points)
 
     def observe_peer(self, peer_index: int) -> None:
         self._heard_at_ms[peer_index] = self._state.now_ms

@@ -35,6 +35,7 @@ class State:
         self._is_loss_durable = self._is_loss_pending = self.has_lost_data
         self._has_lost_blobs = durable.has_lost_blobs
         self.has_witness = durable.has_witness
+        self.has_independent_witness = durable.has_independent_witness
         self.has_run_before = durable.has_marker
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
@@ -88,9 +89,12 @@ class State:
         self._needs_write |= self.has_lost_data
         self.has_lost_data = self._has_lost_blobs = False
 
-    def record_witness(self) -> None:
-        self._needs_write |= not self.has_witness
+    def record_witness(self, *, is_independent: bool) -> None:
+        self._needs_write |= not (
+            self.has_independent_witness if is_independent else self.has_witness
+        )
         self.has_witness = True
+        self.has_independent_witness |= is_independent
 
     def send(self, peer_index: int, message: Message) -> None:
         self.outbox.append((peer_index, message))
@@ -115,6 +119,7 @@ class State:
             self.known_commit_index,
             self.has_lost_data,
             self.has_witness,
+            self.has_independent_witness,
         )
         write = Write(record, self._unwritten_chunks, self.is_voter, log.ledger_id)
         self._written_index = self._pending_durable_index = log.last_index

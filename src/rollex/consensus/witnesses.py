@@ -5,8 +5,9 @@ every node. A log that ends before such a point has been rolled back.
 """
 
 from collections.abc import Iterable
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from rollex.consensus.log import Log, Position
 from rollex.consensus.state import State
@@ -15,6 +16,8 @@ from rollex.consensus.state import State
 MAX_RECENT_AGE_MS = 5000
 # The other witnesses then get this long to report.
 STALE_REPORT_WAIT_MS = 10_000
+# A witness has one for each of the latest ledger IDs that it has seen.
+MAX_COMMIT_POINTS = 16
 
 
 class CommitPoint(Struct, frozen=True, array_like=True):
@@ -22,8 +25,13 @@ class CommitPoint(Struct, frozen=True, array_like=True):
 
     ledger_id: int
     position: Position
-    # 0 from a witness whose file may have been rolled back together with a log.
     time_ms: int
+
+
+class WitnessReport(Struct, frozen=True, array_like=True):
+    points: Annotated[list[CommitPoint], Meta(max_length=MAX_COMMIT_POINTS)]
+    # False on a ledger machine, whose disk may have been rolled back with the witness's file.
+    is_independent: bool = True
 
 
 def get_commit_point(state: State) -> CommitPoint | None:
@@ -59,9 +67,9 @@ class RollbackDetector:
         if position.log_index < log.base_index:
             return state.contradicts_commit(position) or log.snapshot.excludes_position(position)
         # Three old disks use the same terms again, but hardly with the same times.
-        return not log.has_position(position) or (
-            point.time_ms not in (0, log.get_entry(position.log_index).time_ms)
-        )
+        if not log.has_position(position):
+            return True
+        return point.time_ms != log.get_entry(position.log_index).time_ms
 
     def _has_committed_since_report(self, position: Position) -> bool:
         """If so, this leader was not deposed when `position` was committed, and must have it."""
@@ -78,27 +86,33 @@ class WitnessReports:
     def __init__(self, state: State) -> None:
         self._state = state
         self._points: dict[int, CommitPoint] = {}
-        self._first_report_at_ms: int | None = None
+        self._independent_points: dict[int, CommitPoint] = {}
+        # By `is_independent`.
+        self._first_report_times_ms: dict[bool, int] = {}
 
     @property
     def has_commit_points(self) -> bool:
         return bool(self._points)
 
-    def add_report(self, points: Iterable[CommitPoint]) -> None:
-        merge_commit_points(self._points, points)
-        if self._first_report_at_ms is None:
-            self._first_report_at_ms = self._state.now_ms
+    def add_report(self, report: WitnessReport) -> None:
+        merge_commit_points(self._points, report.points)
+        if report.is_independent:
+            merge_commit_points(self._independent_points, report.points)
+        self._first_report_times_ms.setdefault(report.is_independent, self._state.now_ms)
 
     def has_point_after(self, ledger_id: int, position: Position) -> bool:
         """An empty log belongs to no ledger yet."""
         point = self._points.get(ledger_id)
         return point is not None and position.log_index > 0 and position < point.position
 
-    def are_sufficient(self, log: Log) -> bool:
+    def are_sufficient(self, log: Log, *, needs_independent: bool) -> bool:
         """Return whether a witness has reported, and the others have had time to."""
-        if self._first_report_at_ms is None:
+        times_ms = self._first_report_times_ms
+        report_at_ms = times_ms.get(True, None if needs_independent else times_ms.get(False))
+        if report_at_ms is None:
             return False
-        point, end_time_ms = self._points.get(log.ledger_id), log.get_entry(log.last_index).time_ms
+        point = self._independent_points.get(log.ledger_id)
+        end_time_ms = log.get_entry(log.last_index).time_ms
         is_recent = point is not None and end_time_ms - point.time_ms <= MAX_RECENT_AGE_MS
         wait_ms = self._state.config.witness_wait_ms if is_recent else STALE_REPORT_WAIT_MS
-        return self._state.now_ms >= self._first_report_at_ms + wait_ms
+        return self._state.now_ms >= report_at_ms + wait_ms

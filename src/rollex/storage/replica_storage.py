@@ -89,8 +89,9 @@ class ReplicaStorage:
             chunks = self.snapshots.read_chunks(state.snapshot)
         except CorruptDataError as error:
             _logger.error("starting with an empty log: %s", error)
-            has_witness, chunks = state.has_witness, []
-            state = DurableState(state.term, state.voted_for, has_witness=has_witness)
+            loaded, state, chunks = state, DurableState(state.term, state.voted_for), []
+            state.has_witness = loaded.has_witness
+            state.has_independent_witness = loaded.has_independent_witness
         state.is_current &= not is_store_lost
         if replay.has_marked_record and not state.is_current:
             # Otherwise a half-recovered disk could pass for a current one at the next start.

@@ -4,7 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.consensus.log import Position
-from rollex.consensus.witnesses import STALE_REPORT_WAIT_MS, RollbackDetector, get_commit_point
+from rollex.consensus.witnesses import (
+    STALE_REPORT_WAIT_MS,
+    RollbackDetector,
+    WitnessReport,
+    get_commit_point,
+)
 from tests.simulation.disk import Image, SimulatedDisk
 from tests.unit.consensus.test_repeated_recoveries import create_restored_disk
 from tests.unit.consensus.test_scenarios import Nodes
@@ -13,9 +18,9 @@ from tests.unit.consensus.test_scenarios import Nodes
 class WitnessedNodes(Nodes):
     """C misses the second command, and `old_images` are from before it."""
 
-    def __init__(self):
+    def __init__(self, has_independent_witness=True):
         super().__init__()
-        self.report_points()
+        self.report_points(is_independent=has_independent_witness)
         assert self.commit(b"first")
         self.early_point = self.get_point()
         self.old_images = [disk.image.clone() for disk in self.disks]
@@ -27,9 +32,9 @@ class WitnessedNodes(Nodes):
     def get_point(self):
         return get_commit_point(self.running[self.get_leader_index()].state)
 
-    def report_points(self, *points):
+    def report_points(self, *points, is_independent=True):
         for node in self.running.values():
-            node.receive_witness_report([*points])
+            node.receive_witness_report(WitnessReport([*points], is_independent))
 
     def roll_disks_back(self, *indexes):
         for index in indexes:
@@ -96,6 +101,17 @@ def test_witness_that_missed_the_end_of_the_log_leaves_time_for_the_others(nodes
     assert nodes.has_leader_after(5000)
 
 
+@pytest.mark.parametrize("has_independent_witness", [False, True])
+def test_witness_on_a_ledger_machine_ends_the_wait_only_if_there_is_no_other(
+    has_independent_witness,
+):
+    nodes = WitnessedNodes(has_independent_witness)
+    nodes.start(0, 1, 2)
+    nodes.report_points(nodes.point, is_independent=False)
+    assert not nodes.has_leader_after(STALE_REPORT_WAIT_MS - 1000)
+    assert nodes.has_leader_after(30_000) != has_independent_witness
+
+
 def test_one_rebooted_node_needs_no_witness(nodes):
     nodes.start(0, 1, 2)
     nodes.report_points(nodes.point)
@@ -110,7 +126,7 @@ def test_one_rebooted_node_needs_no_witness(nodes):
 def test_witness_keeps_three_empty_disks_from_founding_a_ledger(nodes):
     nodes.disks = [SimulatedDisk() for _ in range(3)]
     nodes.start(0, 1, 2)
-    nodes.running[1].receive_witness_report([nodes.point])
+    nodes.running[1].receive_witness_report(WitnessReport([nodes.point]))
     assert not nodes.has_leader_after(30_000)
     assert nodes.running[1].recovery.are_all_logs_lost
 

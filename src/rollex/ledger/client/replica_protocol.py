@@ -2,9 +2,8 @@
 
 import struct
 from enum import IntEnum, StrEnum
-from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from rollex.consensus.witnesses import CommitPoint
 from rollex.protocol.limits import Natural
@@ -45,7 +44,7 @@ class Method(IntEnum):
     SET_BARRIER = 13
     CLEAR_BARRIER = 14
     START_EMPTY = 15
-    # Takes a witness's `CommitPoints`, and gives a `WitnessReply`.
+    # Takes a `WitnessReport`, and gives a `WitnessReply`.
     REPORT_COMMIT_POINTS = 16
 
 
@@ -82,7 +81,8 @@ TWO_LEDGERS_REASON = (
 )
 WITNESS_REASON = (
     "after a reboot, the ledger waits for a gateway or verifier to report how far the run has "
-    "come; start one or, only if none is left, run `rollex ledger recover --trust-disk`"
+    "come; start them or, only if none is left outside the ledger's machines, run `rollex ledger "
+    "recover --trust-disk`"
 )
 RESUMED_ROLLBACK_REASON = (
     "a server has seen entries that the ledger lacks, so it has resumed from old disks; put the "
@@ -104,9 +104,6 @@ class BarrierState(StrEnum):
 
 
 WITNESS_ROLES = (Role.GATEWAY, Role.VERIFIER)
-# A witness has one for each of the latest ledger IDs that it has seen.
-MAX_COMMIT_POINTS = 16
-CommitPoints = Annotated[list[CommitPoint], Meta(max_length=MAX_COMMIT_POINTS)]
 
 
 class WitnessReply(Struct, array_like=True):

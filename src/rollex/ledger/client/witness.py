@@ -8,10 +8,13 @@ from pathlib import Path
 
 import msgspec
 
-from rollex.consensus.witnesses import CommitPoint, merge_commit_points
-from rollex.ledger.client.replica_protocol import (
+from rollex.consensus.witnesses import (
     MAX_COMMIT_POINTS,
-    CommitPoints,
+    CommitPoint,
+    WitnessReport,
+    merge_commit_points,
+)
+from rollex.ledger.client.replica_protocol import (
     Method,
     WitnessReply,
 )
@@ -28,16 +31,13 @@ from rollex.transport.security import Security
 REPORT_INTERVAL_S = 0.2
 SAVE_INTERVAL_S = 1.0
 
-_points_decoder = msgspec.msgpack.Decoder(CommitPoints)
+_points_decoder = msgspec.msgpack.Decoder(list[CommitPoint])
 _reply_decoder = msgspec.msgpack.Decoder(WitnessReply)
 _logger = logging.getLogger(__name__)
 
 
 class Witness:
-    """Several processes may share `path`. A failure of its disk does not stop the server.
-
-    If `shares_ledger_disk`, the file may be rolled back with a log, so no report counts as recent.
-    """
+    """Several processes may share `path`. A failure of its disk does not stop the server."""
 
     def __init__(
         self, path: Path, addresses: Sequence[str], security: Security, *, shares_ledger_disk: bool
@@ -93,10 +93,8 @@ class Witness:
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     async def _report_once(self, node: RpcClient) -> None:
-        points = self._list_points()
-        if self._shares_ledger_disk:
-            points = [msgspec.structs.replace(point, time_ms=0) for point in points]
-        body = msgspec.msgpack.encode(points)
+        report = WitnessReport(self._list_points(), is_independent=not self._shares_ledger_disk)
+        body = msgspec.msgpack.encode(report)
         reply = decode_message(_reply_decoder, await node.call(Method.REPORT_COMMIT_POINTS, body))
         if reply.is_rolled_back:
             raise RollexError(

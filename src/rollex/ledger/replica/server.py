@@ -18,6 +18,7 @@ import msgspec
 
 from rollex.consensus.config import Config
 from rollex.consensus.leader import Leader
+from rollex.consensus.witnesses import WitnessReport
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
 from rollex.ledger.client.replica_protocol import (
     DEADLINE_FLAG,
@@ -28,7 +29,6 @@ from rollex.ledger.client.replica_protocol import (
     REQUEST_DEADLINE,
     REQUEST_HEADER,
     BarrierState,
-    CommitPoints,
     Method,
     NodeStatus,
 )
@@ -81,7 +81,7 @@ UNUSED_CELL_CHECK_INTERVAL_S = 0.5
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
 _feed_decoder = msgspec.msgpack.Decoder(FeedRequest)
-_points_decoder = msgspec.msgpack.Decoder(CommitPoints)
+_report_decoder = msgspec.msgpack.Decoder(WitnessReport)
 _logger = logging.getLogger(__name__)
 
 
@@ -359,7 +359,7 @@ class _Replica:
         self._handle_get_status(request)
 
     def _handle_witness_report(self, request: Request) -> None:
-        reply = self._core.handle_witness_report(decode_message(_points_decoder, request.body))
+        reply = self._core.handle_witness_report(decode_message(_report_decoder, request.body))
         request.reply(msgspec.msgpack.encode(reply))
 
     def _handle_barrier(self, request: Request, *, is_set: bool) -> None:
