@@ -228,8 +228,7 @@ async def _copy_cell(
 ) -> tuple[State, Survivor | None] | None:
     """Return None if no node that answers has a log."""
     ledger, cell_id = clients.cells[cell_index].ledger, load_cell_id(config.select_cell(cell_index))
-    # A node that has diverged serves only its status.
-    indexes = [node.node_index for node in nodes if node and node.role != "diverged"]
+    indexes = [node.node_index for node in nodes if node and node.can_serve_log]
     if has_leader := _has_leader(nodes):
         copy = await copy_replica(ledger, cell_id, None)
     elif found := await copy_newest_replica(ledger, cell_id, indexes):

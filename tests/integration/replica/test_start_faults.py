@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import re
+import shutil
 from collections import Counter
 from pathlib import Path
 from unittest import mock
@@ -146,12 +147,17 @@ async def test_no_failed_operation_of_a_start_loses_data(ledger, tmp_path, monke
 
 
 @pytest.mark.parametrize("name", ["0/log-*.bin", "0.store/counter.bin"])
-async def test_node_with_a_bad_sector_copies_its_peers_once_both_serve(
-    ledger, tmp_path, monkeypatch, name
+@pytest.mark.parametrize("is_rebooted", [False, True])
+async def test_node_with_a_bad_sector_copies_its_peers_once_both_answer(
+    ledger, tmp_path, monkeypatch, name, is_rebooted
 ):
     monkeypatch.setattr(read_errors, "RETRY_INTERVAL_S", 0.05)
     await prepare_node(ledger)
     await ledger.stop(0)
+    if is_rebooted:
+        await ledger.stop(1)
+        shutil.rmtree(ledger.options[0].marker_directory)
+        ledger.start(1)
     bad_inode, open_file = max(tmp_path.glob(name)).stat().st_ino, Path.open
     os.link(max(tmp_path.glob(name)), tmp_path / "keeps-the-inode")
 

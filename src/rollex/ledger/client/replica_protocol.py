@@ -171,12 +171,21 @@ class NodeStatus(Struct, frozen=True):
     barrier_state: BarrierState | None = None
     # The live blobs that all three stores lack. A follower that lags also counts deleted ones.
     lost_blob_count: int = 0
+    # Whether it runs on a disk without a known loss, as a restart would find too.
+    is_disk_intact: bool = False
+    # False while it answers only status requests, because a read has failed at its start.
+    is_log_readable: bool = True
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""
         if self.waiting_reason is None or self.is_store_silent or not self.overdue_blob_count:
             return self.waiting_reason
         return f"{self.waiting_reason} ({self.overdue_blob_count} blobs without a verified copy)"
+
+    @property
+    def can_serve_log(self) -> bool:
+        """Whether a recovery can use this node's log, now or once its restore is complete."""
+        return self.is_log_readable and self.role != "diverged"
 
     @property
     def has_current_data(self) -> bool:

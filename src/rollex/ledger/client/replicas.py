@@ -337,8 +337,7 @@ class LedgerClient:
             await asyncio.sleep(next_attempt_at - time.monotonic())
             next_attempt_at = time.monotonic() + TRUST_DISK_RETRY_INTERVAL_S
             statuses = await self._call_every_node(Method.GET_NODE_STATUS, TRUST_DISK_TIMEOUT_S)
-            # A diverged node answers no peer.
-            statuses = [each if each and each.role != "diverged" else None for each in statuses]
+            statuses = [each if each and each.can_serve_log else None for each in statuses]
             if len(indexes := [i for i, each in enumerate(statuses) if each]) >= node_count:
                 statuses = await asyncio.gather(
                     *(self._send_permission(method, indexes, status) for status in statuses)

@@ -42,12 +42,16 @@ async def wait_until_readable_or_dispensable(
 ) -> bool:
     """Serve only status requests meanwhile. Return whether the read still fails."""
     reason = (
-        f"{error}; it retries, and copies its peers' data instead once both are in service. If "
-        "they cannot be, repair the disk, or move this node's directory away"
+        f"{error}; it retries, and copies its peers' data instead once both have intact disks. If "
+        "they do not, repair the disk, or move this node's directory away"
     )
     _logger.error("node %d is recovering: %s", config.node_index, reason)
     status = NodeStatus(
-        config.node_index, "recovering", waiting_reason=reason, process_id=os.getpid()
+        config.node_index,
+        "recovering",
+        waiting_reason=reason,
+        process_id=os.getpid(),
+        is_log_readable=False,
     )
     metrics.export_status(status)
     handlers = build_status_handlers(lambda: status)
@@ -61,7 +65,7 @@ async def wait_until_readable_or_dispensable(
                 break
             if retry_count >= MIN_RETRY_COUNT:
                 statuses = await peers.list_statuses(CALL_TIMEOUT_S)
-                if sum(each.has_current_data for each in statuses) == len(config.peer_indexes):
+                if sum(each.is_disk_intact for each in statuses) == len(config.peer_indexes):
                     return True
     return False
 

@@ -504,6 +504,7 @@ class _Replica:
             peer_round_trip_s=self._peers.round_trip_s,
             recovery_epoch=log.find_recovery_epoch(),
             lost_blob_count=self._core.lost_blob_count,
+            is_disk_intact=state.is_disk_intact and self._directories.is_repair_recorded,
             barrier_state=self._get_barrier_state(),
         )
 
