@@ -8,6 +8,7 @@
 
 **Fix.** They found none if a marker or a [witness](witnesses.md) shows an earlier log; `ledger recover --start-empty` overrides that. A cell of which cell 0 knows no machine, as after the restore of an earlier backup, needs no command.
 If all three machines reboot while no server runs, nothing can show an earlier log. So each ledger has an ID. A node waits while a peer has another, and a marker of another ledger says nothing against its disk.
+A restored log must replace earlier ones, so at first it was exempt, and one lagging disk of it could resume with the empty ledger's two. Those now count as lost for it.
 
 **Cost.** Deleting all three directories to start afresh now needs the command.
 

@@ -33,10 +33,14 @@ PERMISSION_TIMEOUT_MS = 10_000
 
 
 def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
-    reply = ProbeReply(
+    state.send(probe.sender, _build_probe_reply(state, probe.incarnation, commit_age_ms))
+
+
+def _build_probe_reply(state: State, incarnation: int, commit_age_ms: int) -> ProbeReply:
+    return ProbeReply(
         state.node_index,
         state.term,
-        probe.incarnation,
+        incarnation,
         state.log.last_position,
         state.is_voter,
         commit_age_ms,
@@ -48,7 +52,6 @@ def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
         state.has_run_before,
         state.has_independent_witness,
     )
-    state.send(probe.sender, reply)
 
 
 def answer_fetch(state: State, fetch: Fetch) -> None:
@@ -283,10 +286,10 @@ class Recovery:
         if newest.log_index == 0 and is_unused:
             is_ready = self._join_new_cluster(intact_count)
         else:
-            self.has_two_ledgers = self._find_two_ledgers()
             self.lacks_intact_quorum = self.is_rolled_back or not (
                 intact_count >= state.config.quorum_size or newest.is_restored_snapshot
             )
+            self.has_two_ledgers = self._has_conflicting_ledger(newest)
             is_ready = not (self.lacks_intact_quorum or self.has_two_ledgers)
         self._is_disk_trusted = has_trusted_quorum and is_ready
         if is_ready:
@@ -314,11 +317,20 @@ class Recovery:
         self._has_lost_data[state.node_index] = False
         return not self.lost_node_indexes
 
-    def _find_two_ledgers(self) -> bool:
-        """A restored log shares no position with an earlier one, so its terms tell them apart."""
-        state, replies = self._state, self._peer_replies.values()
-        ledger_ids = {reply.ledger_id for reply in replies if reply.has_commits}
-        if state.known_commit_index > 0:
-            ledger_ids.add(state.log.ledger_id)
-        positions = [state.log.last_position, *(reply.last_position for reply in replies)]
-        return len(ledger_ids) > 1 and max(positions).term < GENERATION_SIZE
+    def _has_conflicting_ledger(self, newest: Position) -> bool:
+        state = self._state
+        own = _build_probe_reply(state, state.incarnation, 0)
+        logs = [reply for reply in (own, *self._peer_replies.values()) if reply.has_commits]
+        if len({log.ledger_id for log in logs}) < 2 or newest.is_restored_snapshot:
+            return False
+        if all(log.last_position.term < GENERATION_SIZE for log in logs):
+            # Raft would take their equal positions for equal entries.
+            return True
+        # A restored log replaces one without a term gap, whose disk holds none of its entries.
+        replaced_indexes = {
+            log.sender
+            for log in logs
+            if not log.term_gaps and log.last_position.term < GENERATION_SIZE <= newest.term
+        }
+        lost_indexes = replaced_indexes.union(self.lost_node_indexes)
+        return len(self._has_lost_data) - len(lost_indexes) < state.config.quorum_size

@@ -4,6 +4,7 @@ import pytest
 
 from rollex.consensus.recovery import PERMISSION_TIMEOUT_MS
 from tests.simulation.disk import Image, SimulatedDisk
+from tests.unit.consensus.test_repeated_recoveries import create_restored_disk
 from tests.unit.consensus.test_scenarios import Nodes, commit_on_a_and_b_only
 
 
@@ -112,3 +113,23 @@ def test_real_disk_does_not_join_a_ledger_that_empty_disks_have_founded():
         put_disk_back(nodes, index, image)
         assert index == 2 or nodes.running[index].recovery.has_two_ledgers
     assert all(nodes.list_committed(index) == [b"first"] for index in range(3))
+
+
+def test_one_disk_of_a_restored_ledger_waits_for_a_second_one():
+    nodes = Nodes()
+    nodes.kill(0, 1, 2)
+    nodes.disks = [SimulatedDisk(), create_restored_disk(nodes.random), SimulatedDisk()]
+    nodes.start(0, 1, 2)
+    nodes.run_for(5000)
+    nodes.kill(0)
+    nodes.run_for(5000)
+    nodes.start(0)
+    nodes.isolate(0)
+    images = start_on_empty_disks(nodes, (0, 1, 2))
+    nodes.blocked_links = set()
+    nodes.run_for(5000)
+    assert nodes.commit(b"other")
+
+    nodes.disks[0].lose_power(keeps_cache=False)
+    put_disk_back(nodes, 0, images[0])
+    assert nodes.running[0].recovery.has_two_ledgers
