@@ -17,7 +17,7 @@ from rollex.execution.interface import UseVersion
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.ledger.client.samples import read_unmerged_payloads
 from rollex.protocol.cells import get_worker_cell_index
-from rollex.protocol.commands import Verdict
+from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.errors import CorruptDataError, RollexError, UnavailableError
 from rollex.protocol.manifests import Artifact, Manifest
 from rollex.protocol.queries import GetEvidenceRoute, ListBans
@@ -59,10 +59,12 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
             raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")
         if ban.cause is BanCause.OVERCLAIMED_SCORE:
             problem = expand_problem(await stored.fetch_problem(sample.problem_index))
-            _check_scoring_rules(run, problem)
             [verdict] = await rescore_samples(
                 runner, {sample.problem_index: problem}, [sample], [payload], is_evidence=True
             )
+            # A score that convicts is one on which both rules agree.
+            if verdict.outcome is not Outcome.FAIL:
+                _check_scoring_rules(run, problem)
         else:
             if get_worker_cell_index(ban.worker_id) > 0:
                 evidence = replace(evidence, route=await _fetch_remote_route(clients, ban))

@@ -3,9 +3,12 @@
 import pytest
 
 from rollex import ConfigError, RefusedError, connect_learner
+from rollex.admin import evidence
 from rollex.admin.evidence import reproduce_ban
 from rollex.environments import load_environment
 from rollex.environments.math_problems import environment as math_environment
+from rollex.execution.inline import InlineRunner
+from rollex.policies import load_policy
 from rollex.protocol.commands import ChangeTask, Outcome
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import GetRun, GetStatus
@@ -28,6 +31,10 @@ def math_path(tmp_path, monkeypatch):
 
     monkeypatch.setattr(math_environment, "load_entry_point", lambda group, name: reward_brevity)
     return write_rows(tmp_path / "train.jsonl", [{"question": "3+4?", "answer": "7"}])
+
+
+async def start_inline_runner(policy, environment, sampling, _options):
+    return InlineRunner(load_policy(policy), load_environment(environment), sampling)
 
 
 async def score_first_problem(cluster, client):
@@ -101,6 +108,18 @@ async def test_the_later_of_both_keys_for_the_initial_set_wins(tmp_path, math_pa
         assert await score_first_problem(cluster, client) == 7
 
 
+async def test_a_false_plain_number_in_a_run_of_0_7_0_is_a_ban(tmp_path, monkeypatch, math_path):
+    environment = {"name": "math", "options": {"path": math_path}}
+    async with open_cluster(tmp_path / "run", **{"run.environment": environment}) as cluster:
+        with monkeypatch.context() as earlier_release:
+            earlier_release.setattr(math_environment, "RULES_VERSION", 5)
+            await train_steps(cluster.config_path, 0)
+        await start_worker(cluster, "forger", "mallory", cheat="fake-score")
+        await wait_for_status(cluster, lambda status: status.ban_count)
+        worker_id = await find_worker_id(cluster, "mallory")
+        assert (await reproduce_ban(cluster.clients, worker_id)).outcome is Outcome.FAIL
+
+
 async def test_ban_verify_says_that_the_rules_differ(tmp_path, monkeypatch, math_path):
     environment = {"name": "math", "options": {"path": math_path}}
     async with open_cluster(tmp_path / "run", **{"run.environment": environment}) as cluster:
@@ -110,5 +129,7 @@ async def test_ban_verify_says_that_the_rules_differ(tmp_path, monkeypatch, math
         worker_id = await find_worker_id(cluster, "mallory")
         assert (await reproduce_ban(cluster.clients, worker_id)).outcome is Outcome.FAIL
         monkeypatch.setattr(math_environment, "RULES_VERSION", math_environment.RULES_VERSION + 1)
+        # The patch would not reach a child process.
+        monkeypatch.setattr(evidence.ProcessRunner, "start", start_inline_runner)
         with pytest.raises(RollexError, match="under other rules"):
             await reproduce_ban(cluster.clients, worker_id)

@@ -6,6 +6,7 @@ import pytest
 
 from rollex import Problem, Score
 from rollex.environments.math_problems import MathEnvironment
+from rollex.environments.problem_files import UnsolvableRowError
 from tests.unit.environments.test_math_context import CHOICES, check_rewards, format_boxes
 from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
 
@@ -38,6 +39,7 @@ NOTATIONS = [
         [r"\begin{cases} 2x & \text{if } x < 3 \\[9px] 0 & \text{if } x \ge 3 \end{cases}"],
         [r"\begin{cases} 0 & \text{if } x < 3 \\ 2x & \text{if } x \ge 3 \end{cases}"],
     ),
+    (r"-\frac{1}{2}", [r"\frac{1}{-2}"], [r"\frac{2}{-1}"]),
     (r"\ln 2", [r"\log_e 2"], [r"\log_e 3"]),
 ]
 
@@ -74,6 +76,8 @@ def test_a_product_in_the_prompt_changes_no_score():
     [
         ("Enter the roots in increasing order, separated by commas.", 0),
         ("List the values from least to greatest.", 0),
+        ("Give the least, the middle and the largest one, respectively.", 0),
+        ("Find all radii if the areas are 3 and 4, respectively.", 1),
         ("Find the first three terms of the sequence.", 0),
         ("Three numbers are in increasing order. Find all values of the first.", 1),
     ],
@@ -85,6 +89,7 @@ def test_a_list_has_the_order_that_the_prompt_requests(prompt, expected):
 
 def test_a_box_without_braces_has_its_whole_number():
     check_rewards(0, "5", [r"\boxed 5.5", r"\boxed 5,000", r"\boxed 5/2"])
+    check_rewards(0, "5", [r"$\boxed 5, 4$", r"\(\boxed 5 + x\)", r"\boxed 5x", r"\boxed 5\pi"])
     check_rewards(1, "5", [r"\boxed 5.", r"\boxed 5, as claimed"])
 
 
@@ -123,3 +128,28 @@ def test_a_problem_of_0_7_0_binds_only_the_scores_that_stayed(reference, complet
 def test_a_problem_of_0_7_0_keeps_the_notation_of_its_reference():
     problem = Problem("Write 0.125 as a fraction.", {"rules_version": 5, "answer": r"\frac{1}{8}"})
     assert MathEnvironment("unused").score_completion(problem, "#### 0.125").value == 0
+
+
+def test_a_form_that_the_prompt_requests_in_words_counts():
+    check_rewards(0, "x^2+2x+1", format_boxes("(x+1)^2"), "Expand the square of $x+1$.")
+    check_rewards(1, "x^2+2x+1", format_boxes("1+2x+x^2"), "Expand the square of $x+1$.")
+    check_rewards(0, "(x-3)(x+3)", format_boxes("x^2-3^2"), "Factor the difference of squares.")
+    check_rewards(1, "(x-3)(x+3)", format_boxes("(3+x)(x-3)"), "Factor the difference of squares.")
+
+
+def test_a_denied_box_is_no_answer():
+    check_rewards(0, "7", [r"It is not $\boxed{7}$. The sum is 8.", r"It can't be \boxed{7}"])
+    check_rewards(1, "7", [r"It is not 8, but $\boxed{7}$."])
+
+
+@pytest.mark.parametrize(
+    ("question", "answer"),
+    [
+        (r"Prove that $a^2+b^2 \ge 2ab$.", r"a^2 + b^2 \geq 2ab"),
+        ("How many?", "3 + 4.\nAnswer: She has 7 apples."),
+        ("How many?", "3 + 4 = 7.\nAnswer: seven apples"),
+    ],
+)
+def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
+    with pytest.raises(UnsolvableRowError):
+        MathEnvironment("unused")._load_row({"question": question, "answer": answer})

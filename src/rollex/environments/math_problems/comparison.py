@@ -35,6 +35,7 @@ _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
+_BRACKETED_SUM = re.compile(r"(?<![a-z]{2})\([^()]*[\w}] ?[-+][^()]*\)(?! ?/)")
 _SYMBOL = re.compile(r"\d+(?:\.\d+)?|\\[a-zA-Z]+|[-a-zA-Z^!|/(]")
 # A factor of 1, a sign of multiplication, or a parenthesis that LaTeX would not need.
 _NO_SYMBOL = re.compile(
@@ -232,6 +233,10 @@ class _Comparison:
     def _is_rewritten_question(self, reference: str, answer: str) -> bool:
         is_collection = re.search("[,&]", reference) is not None
         if is_collection and _ARITHMETIC.search(answer) and not _ARITHMETIC.search(reference):
+            return True
+        have_factors = [bool(_BRACKETED_SUM.search(each)) for each in (reference, answer)]
+        form = prompts.find_requested_form(self._prompt)
+        if form and have_factors == [form == "factor", form == "expand"]:
             return True
         symbols = _list_symbols(reference)
         if _list_symbols(answer) == symbols:

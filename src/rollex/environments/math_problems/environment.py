@@ -12,12 +12,17 @@ from rollex.environments.extra_fields import join_data_fields
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_problems.choices import add_choices
 from rollex.environments.math_problems.comparison import compare_answer
-from rollex.environments.math_problems.extraction import BOX, extract_answer
+from rollex.environments.math_problems.extraction import extract_answer, has_irregular_box
 from rollex.environments.math_problems.notation import has_recent_character
-from rollex.environments.math_problems.references import is_placeholder, read_reference
+from rollex.environments.math_problems.references import (
+    is_placeholder,
+    is_proved_statement,
+    read_reference,
+)
 from rollex.environments.math_problems.rewards import call_reward
 from rollex.environments.problem_files import (
     Row,
+    UnsolvableRowError,
     find_field,
     get_text,
     iterate_file_problems,
@@ -91,7 +96,7 @@ class MathEnvironment:
 
     def iterate_problems(self) -> Iterator[Problem]:
         pairs: list[str] = []
-        for problem in iterate_file_problems(self._path, self._sha256, self._parse_row):
+        for problem in iterate_file_problems(self._path, self._sha256, self._load_row):
             pairs += filter(_INTEGER_PAIR.fullmatch, [problem.reference.get("answer", "")])
             yield problem
         if pairs:
@@ -159,6 +164,14 @@ class MathEnvironment:
             has_notation=problem.reference["rules_version"] >= _NOTATION_RULES_VERSION,
         )
 
+    def _load_row(self, row: Row) -> Problem:
+        """The scorer can compare the statement of a proof, but copying it would earn the reward."""
+        problem = self._parse_row(row)
+        answer = problem.reference.get("answer")
+        if answer and is_proved_statement(answer, _join_messages(problem.prompt)):
+            raise UnsolvableRowError(f"the answer {answer!r:.60} is the statement to be proved")
+        return problem
+
     def _parse_row(self, row: Row) -> Problem:
         fields = _merge_fields(row)
         field, value = find_field(fields, *_PROMPT_FIELDS)
@@ -191,7 +204,7 @@ def _is_portable(problem: Problem, final_text: str, answer: str | None) -> bool:
     # Versions 5 and 6 agree on plain numbers, so an upgraded run keeps its scoring cases.
     return _has_current_rules(problem) or (
         (problem.reference["rules_version"], RULES_VERSION) == (5, 6)
-        and not any(box["digits"] for box in BOX.finditer(final_text))
+        and not has_irregular_box(final_text)
         and (answer is None or all(map(_PLAIN_NUMBER.fullmatch, (reference, answer))))
     )
 

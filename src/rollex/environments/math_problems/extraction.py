@@ -7,7 +7,12 @@ from rollex.environments.math_problems.notation import MAX_ANSWER_LENGTH, WORD, 
 from rollex.environments.math_problems.values import LABEL, list_values, remove_label
 
 # TeX needs no braces around an argument of one character.
-BOX = re.compile(r"\\(?:boxed|fbox|framebox)(?:\s*\{| +(?P<digits>\d+(?:[.,/]\d+)*))")
+# A model that omits them means the rest of its formula.
+BOX = re.compile(
+    r"""(?x) \\(?:boxed|fbox|framebox) (?: \s*\{ | \ + (?P<digits> \d+ (?:[.,/]\d+)*
+    (?: (?: \ ?[-+*/^=] | ,\ -?\d | \ ?\\[a-z] | \ ?[a-zA-Z]\b ) (?:(?!\\[)\]])[^$\n])* )? ) )"""
+)
+_DENIED_BOX = re.compile(r"(?:\b(?:is|be|are|equals?) not|n't(?: be)?)[\s$]*(?:\\\( ?)?\Z")
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
@@ -65,6 +70,17 @@ def extract_answer(text: str, *, is_solution: bool = False) -> str | None:
     return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
 
 
+def has_irregular_box(text: str) -> bool:
+    """Whether a box has no braces or follows a negation. 0.7.0 reads those differently."""
+    return any(match["digits"] or _is_denied(match) for match in BOX.finditer(text))
+
+
+def _is_denied(box: re.Match[str]) -> bool:
+    start = box.start()
+    match = _DENIED_BOX.search(box.string, max(0, start - _MAX_ASSIGNMENT_LENGTH), start)
+    return match is not None
+
+
 def _convert_tags(match: re.Match[str]) -> str:
     """Tags are a box, unless they contain another marker."""
     content = match["content"].strip()
@@ -78,6 +94,8 @@ def _list_boxes(text: str) -> list[_Mark]:
         content, end = match["digits"] or "", match.end()
         if not content:
             content, end = _read_group(text, end)
+        if _is_denied(match):
+            content = f"not {content}"
         boxes.append(_Mark(match.start(), end, content.strip()))
     return boxes
 

@@ -21,8 +21,12 @@ _ORDER_REQUEST = re.compile(
     r"""(?ix) \b(?: (?:list|enter|write|give|express|arrange|order|put|sort|rank) \b[^.?!]{0,120}?
         \b(?: in\ (?:[ia]n?[cs]\w+ing|de[cs]\w+ing|that|this)\ order
             | from\ (?:the\ )?(?:least|smallest|lowest|greatest|largest|highest)\ to )
-    | (?:find|list|write|give|what\ are)\ (?:out\ )?the\ (?:first|next)\ \w+\ terms )\b"""
+    | (?:find|list|write|give|what\ are)\ (?:out\ )?the\ (?:first|next)\ \w+\ terms
+    | (?:find|give|state|what\ are) \b(?!\ all\b)[^.?!]{0,120}? ,\ respectively(?=[.?]) )\b"""
 )
+_PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
+_VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|what)\b")
+_FORM_REQUEST = re.compile(r"(?i)\s*(expand|factor)(?:i[sz]e)?\b")
 # After a number, a percent sign belongs to the problem's data.
 _PERCENT_REQUEST = re.compile(r"(?i)(?<![\d\\])(?<!\d )(?:\bper ?cent|\\?%)")
 
@@ -67,6 +71,15 @@ def is_percentage_requested(prompt: str) -> bool:
 
 def is_order_requested(prompt: str) -> bool:
     return _ORDER_REQUEST.search(prompt) is not None
+
+
+def is_proof_requested(prompt: str) -> bool:
+    return bool(_PROOF_REQUEST.search(prompt)) and not _VALUE_REQUEST.search(prompt)
+
+
+def find_requested_form(prompt: str) -> str:
+    """Return "expand" or "factor" if the prompt starts with that request, or ""."""
+    return match[1].lower() if (match := _FORM_REQUEST.match(prompt)) else ""
 
 
 def split_label(text: str) -> tuple[str, str] | None:

@@ -12,10 +12,12 @@ from rollex.environments.math_problems.notation import (
     MAX_ANSWER_LENGTH,
     WORD,
     Notation,
+    normalize_text,
     remove_formatting,
 )
 from rollex.environments.math_problems.prompts import (
     is_order_requested,
+    is_proof_requested,
     list_formulas,
     split_label,
     split_listed_choice,
@@ -35,6 +37,11 @@ _PLACEHOLDER = re.compile(
     (?:\ (?:above|below|omitted|required|complete|problem))? | prove[dn]? | q\.?e\.?d | omitted
     | not[\ _-]?(?:found|available|provided) | no[\ _]answer | null | nan | tbd | todo )
     | (?:证明|答案)?(?:略|详?见解析|见解答) | 证明 | [?]+ ) [)\]>]?"""
+)
+# The number alone is a correct answer to such a text.
+_STATED_COUNT = re.compile(
+    r"""(?x) (?:He|She|They|It|We|There)(?:\ [a-z]+)+\ \d+(?:\ [a-z]+)*\.?
+    | (?i:two|three|four|five|six|seven|eight|nine|ten|eleven|twelve)\ [a-z]+s\.?"""
 )
 _INTEGER = re.compile(r"0|-?[1-9][0-9]{0,99}")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
@@ -103,6 +110,13 @@ def read_reference(field: object, prompt: str) -> str:
     return " ".join(text.split())
 
 
+def is_proved_statement(reference: str, prompt: str) -> bool:
+    """Whether `prompt` only asks for a proof, and has `reference` as one of its formulas."""
+    return is_proof_requested(prompt) and normalize_text(remove_label(reference)) in map(
+        normalize_text, list_formulas(prompt)
+    )
+
+
 def is_placeholder(reference: str) -> bool:
     return _PLACEHOLDER.fullmatch(remove_label(reference[:MAX_ANSWER_LENGTH])) is not None
 
@@ -141,6 +155,7 @@ def _is_prose(source: str) -> bool:
     """Whether `source` is long, has several sentences, or is a sentence around a number."""
     word_count = len(WORD.findall(text := remove_formatting(source)))
     is_sentence = word_count > 3 and re.fullmatch(r".* \d+\b.*\.", text)
+    is_sentence = is_sentence or _STATED_COUNT.fullmatch(text)
     return bool(
         word_count > _MAX_TEXT_WORD_COUNT or is_sentence or re.search(r"[a-z]{3}\. [A-Z]", text)
     )
