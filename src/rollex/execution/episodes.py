@@ -1,12 +1,12 @@
 """Episodes: the rule that gives each turn its observation, on a worker and in a rescore alike."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from rollex.environments.tools import MachineCheckingTool, load_tool
+from rollex.environments.tools import ChangedTool, MachineCheckingTool, load_tool
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies.interface import EpisodePolicy, GenerationRequest, Policy
 from rollex.protocol.errors import ConfigError, RollexError
@@ -65,7 +65,13 @@ class Episode:
                 return f"turn {len(turns)} does not end after {reported_end} sampled tokens"
             reason = FinishReason.STOP if turn_length else FinishReason.LENGTH
             expected = self._answer_turn(turns, length, reason)
-            if expected.token_ids != (observation and observation.token_ids.tolist()):
+            reported_ids = observation and observation.token_ids.tolist()
+            if expected.token_ids != reported_ids and isinstance(self._tool, ChangedTool):
+                earlier = self._answer_turn(
+                    turns, length, reason, self._tool.answer_as_earlier_release
+                )
+                expected = earlier if earlier.token_ids == reported_ids else expected
+            if expected.token_ids != reported_ids:
                 return f"the tool gives another output after turn {len(turns)}"
             length += len(expected.token_ids or ())
         if reported.finish_reason != expected.finish_reason:
@@ -88,13 +94,17 @@ class Episode:
         return ""
 
     def _answer_turn(
-        self, turns: list[list[int]], length: int, finish_reason: FinishReason
+        self,
+        turns: list[list[int]],
+        length: int,
+        finish_reason: FinishReason,
+        answer_turn: Callable[[str, Sequence[str]], str | None] | None = None,
     ) -> Continuation:
         """`length` counts the tokens of `turns` and of the observations between them."""
         if finish_reason is FinishReason.LENGTH:
             return Continuation(None, FinishReason.LENGTH)
         prompt, texts = self._request.prompt, list(map(self._policy.decode_turn, turns))
-        if (text := self._tool.answer_turn(prompt, texts)) is None:
+        if (text := (answer_turn or self._tool.answer_turn)(prompt, texts)) is None:
             return Continuation(None)
         token_ids = self._policy.encode_observation(prompt, turns[-1], text, self._tool.role)
         if length + len(token_ids) >= self._max_length or len(turns) > MAX_OBSERVATION_COUNT:

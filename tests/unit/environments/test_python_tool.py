@@ -94,3 +94,29 @@ def test_chat_format():
 def test_invalid_options_are_refused(options):
     with pytest.raises(ValueError, match=next(iter(options))):
         PythonTool(**options)
+
+
+LOG = "import logging, sys; logging.basicConfig(stream=sys.stdout, format='%(asctime).10s')"
+
+
+@pytest.mark.parametrize(
+    ("source", "expected", "earlier"),
+    [
+        ("print(*range(20000)); 'end'", "19999\nend", "Error: too much output"),
+        (
+            "f'found at {0xdeadbeef:#x}', len",
+            "0xdeadbeef', <built-in function len>)",
+            "0x0', <built-in function len>)",
+        ),
+        ("print(1); exit('no root')", "1\nno root", "1"),
+        (f"print(1); {LOG}; logging.error('')", "1\n2025-01-01", "1"),
+    ],
+)
+def test_the_observation_is_what_the_program_printed(source, expected, earlier):
+    tool, turns = PythonTool(delimiters=["<code>", "</code>", "", ""]), [f"<code>{source}</code>"]
+    assert tool.answer_turn("", turns).endswith(expected)
+    assert tool.answer_as_earlier_release("", turns).endswith(earlier)
+
+
+def test_the_hash_of_none_is_that_of_every_python():
+    assert run_code("hash(None), {None: 1}[None]") == "(4238894112, 1)"

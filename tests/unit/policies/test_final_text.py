@@ -160,3 +160,15 @@ def test_a_worker_marks_a_score_that_an_earlier_verifier_would_dispute(suffix, e
     job = Job(1, 1, Problem("a", "b"), 0, position_seeds=SEEDS)
     payload = decode_payload(engine.build_payload(job, build_generation(policy, ["7Q:"])))
     assert (payload.score, payload.is_score_reproducible) == expected
+
+
+@pytest.mark.parametrize(("output", "is_accepted"), [("new", True), ("old", True), ("x", False)])
+def test_a_rescore_accepts_the_observation_of_the_earlier_release(monkeypatch, output, is_accepted):
+    tool, policy = EchoTool("", "new"), create_chat_policy(TEMPLATE)
+    tool.answer_as_earlier_release = EchoTool("", "old").answer_turn
+    monkeypatch.setattr(episodes, "load_tool", lambda _: tool)
+    spec = PluginSpec("echo")
+    request = episodes.build_request(Problem("a", "b", spec), 0, SamplingParameters(200))
+    generation = build_generation(policy, ["a!", "7<end>"], EchoTool("", output))
+    difference = episodes.Episode(policy, spec, request).find_difference(generation)
+    assert (difference is None) == is_accepted

@@ -38,6 +38,12 @@ class MachineCheckingTool(Protocol):
         """Raise `RollexError` if `answer_turn` cannot work here, as without a sandbox."""
 
 
+@runtime_checkable
+class ChangedTool(Protocol):
+    def answer_as_earlier_release(self, prompt: str, turns: Sequence[str]) -> str | None:
+        """Return the answer that a worker of the previous release gets. A rescore accepts it."""
+
+
 def load_tool(spec: PluginSpec) -> Tool:
     """Return the tool that `spec` names, or raise `PluginError`. Episodes share the instance."""
     return _load_encoded_tool(msgpack.encode(spec))

@@ -1,10 +1,13 @@
-"""The script that the `python` tool runs in the sandbox. Its standard input is the model's program.
+"""The script that the `python` tool runs in the sandbox.
+
+Its standard input is the model's program, after a digit that is 1 for the output of 0.7.0.
 
 It fixes the usual sources of nondeterminism. A program can still reach others, and its episode is
 then dropped as irreproducible.
 """
 
 import _ast
+import ctypes
 import datetime
 import os
 import random
@@ -16,6 +19,11 @@ from typing import Any
 # 2025-01-01 00:00:00 UTC.
 _EPOCH_S = 1_735_689_600
 _FILE_NAME = "<tool>"
+# As in Python 3.12 and later.
+_NONE_HASH = 0xFCA86420
+_get_none_hash = ctypes.PYFUNCTYPE(ctypes.c_ssize_t, ctypes.c_void_p)(lambda _: _NONE_HASH)
+# That of `tp_hash` among the pointers of a `PyTypeObject`.
+_HASH_SLOT_INDEX = 15
 
 
 class _FixedDateTime(datetime.datetime):
@@ -30,7 +38,7 @@ class _FixedDateTime(datetime.datetime):
         return cls.now()
 
 
-def fix_clocks() -> None:
+def fix_clocks(is_earlier_release: bool) -> None:
     """Each reading advances every clock by 1 ms, so a loop that waits for a clock ends."""
     readings_ms = iter(range(_EPOCH_S * 1000, sys.maxsize))
     for name in ("time", "monotonic", "perf_counter", "process_time", "thread_time"):
@@ -47,6 +55,9 @@ def fix_clocks() -> None:
         asctime=lambda value=None: asctime(value or time.localtime()),
         strftime=lambda pattern, value=None: strftime(pattern, value or time.localtime()),
     )
+    # Like the originals, they must not become methods of a class such as `logging.Formatter`.
+    for name in () if is_earlier_release else ("gmtime", "localtime", "time"):
+        vars(time)[name] = staticmethod(vars(time)[name])
     # `repr` of an instance has this name.
     _FixedDateTime.__name__ = "datetime.datetime"
     # `pickle` finds the class by these.
@@ -67,6 +78,13 @@ def fix_entropy() -> None:
     random.seed()
 
 
+def fix_hash_of_none() -> None:
+    """Before Python 3.12 it is an address, which would decide the order of a set of tuples."""
+    if hash(None) != _NONE_HASH:
+        slots = ctypes.cast(id(type(None)), ctypes.POINTER(ctypes.c_void_p))
+        slots[_HASH_SLOT_INDEX] = ctypes.cast(_get_none_hash, ctypes.c_void_p)
+
+
 def run_source(source: str) -> None:
     """Print the value of a final expression, as a notebook does."""
     tree: Any = compile(source, _FILE_NAME, "exec", _ast.PyCF_ONLY_AST)
@@ -80,6 +98,13 @@ def run_source(source: str) -> None:
 
 
 if __name__ == "__main__":
-    fix_clocks()
+    is_earlier = sys.stdin.read(1) == "1"
+    fix_clocks(is_earlier)
     fix_entropy()
-    run_source(sys.stdin.read())
+    fix_hash_of_none()
+    try:
+        run_source(sys.stdin.read())
+    except SystemExit as error:
+        if not (is_earlier or isinstance(error.code, int | None)):
+            print(error.code)
+        raise

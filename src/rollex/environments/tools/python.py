@@ -30,10 +30,13 @@ _INSTRUCTIONS = {
 }
 _MALFORMED_CALL_OUTPUT = 'Error: expected {"name": "python", "arguments": {"code": "..."}}'
 _FENCED_CODE = re.compile(r"\s*```(?:python3?|py)?\n(.*?)```\s*", re.DOTALL)
-_ADDRESS = re.compile(r"(?<= at 0x)[0-9a-f]{6,16}")
+# In a `repr`, such as `<function f at 0x7f00>` or `<code object f at 0x7f00, file ...>`.
+_ADDRESS = re.compile(r"(?<= at 0x)(?:[0-9a-f]{6,16}(?=[>;]|, file )|7[0-9a-f]{11}\b)")
+_EARLIER_ADDRESS = re.compile(r"(?<= at 0x)[0-9a-f]{6,16}")
 # A rescore replays all calls of an episode, and is killed after 60 s.
 _MAX_EPISODE_TIME_S = 40
-_MAX_STDOUT_BYTES = 2**16
+_MAX_STDOUT_BYTES, _EARLIER_STDOUT_BYTES = 2**22, 2**16
+_MAX_OUTPUT_CHARACTERS = 2**14
 # `LoadedProgram` limits the time of all its runs.
 _MAX_SANDBOX_AGE_S = 10.0
 
@@ -66,10 +69,10 @@ class PythonTool:
                 f"max_calls is {max_calls} and timeout_s is {timeout_s}; "
                 f"expected a positive product of at most {_MAX_EPISODE_TIME_S}"
             )
-        if not 0 < msgspec.convert(max_output_characters, int) <= _MAX_STDOUT_BYTES // 4:
+        if not 0 < msgspec.convert(max_output_characters, int) <= _MAX_OUTPUT_CHARACTERS:
             raise ValueError(
                 f"max_output_characters is {max_output_characters}; "
-                f"expected 1 to {_MAX_STDOUT_BYTES // 4}"
+                f"expected 1 to {_MAX_OUTPUT_CHARACTERS}"
             )
         self._max_calls, self._max_output_characters = max_calls, max_output_characters
         self._is_chat = format == "chat"
@@ -82,6 +85,12 @@ class PythonTool:
         _get_interpreter(self._limits)
 
     def answer_turn(self, prompt: str, turns: Sequence[str]) -> str | None:
+        return self._run_call(turns, is_earlier=False)
+
+    def answer_as_earlier_release(self, prompt: str, turns: Sequence[str]) -> str | None:
+        return self._run_call(turns, is_earlier=True)
+
+    def _run_call(self, turns: Sequence[str], *, is_earlier: bool) -> str | None:
         before_end, end, _ = turns[-1].rpartition(self._call_end)
         _, start, call = before_end.rpartition(self._call_start)
         if not (start and end) or len(turns) > self._max_calls:
@@ -90,11 +99,12 @@ class PythonTool:
             return _MALFORMED_CALL_OUTPUT
         if fenced := _FENCED_CODE.fullmatch(source):
             source = fenced[1]
-        result = _get_interpreter(self._limits).run_source(source.strip())
+        result = _get_interpreter(self._limits).run_source(source.strip(), is_earlier=is_earlier)
         if result.exit_code is None:
             return None
         error = "Error: too much output" if result.status is ProgramStatus.OUTPUT_LIMIT else ""
-        output = _ADDRESS.sub("0", result.stdout + (error or result.error)).rstrip()
+        address = _EARLIER_ADDRESS if is_earlier else _ADDRESS
+        output = address.sub("0", result.stdout + (error or result.error)).rstrip()
         if len(output) > (limit := self._max_output_characters):
             # The end has the result or the error.
             output = f"{output[: limit // 2]}...{output[limit // 2 - limit :]}"
@@ -111,14 +121,15 @@ class _Interpreter:
         self._program: LoadedProgram | None = None
         self._loaded_at = 0.0
 
-    def run_source(self, source: str) -> ProgramResult:
+    def run_source(self, source: str, *, is_earlier: bool) -> ProgramResult:
         program, self._program = self._program, None
         if program is None or time.monotonic() - self._loaded_at > _MAX_SANDBOX_AGE_S:
             self._exit_stack.close()
             self._loaded_at = time.monotonic()
             program = self._sandbox.load_program(self._driver_source)
             self._exit_stack.enter_context(program)
-        result = program.run_input(source, _MAX_STDOUT_BYTES)
+        max_bytes = _EARLIER_STDOUT_BYTES if is_earlier else _MAX_STDOUT_BYTES
+        result = program.run_input(f"{is_earlier:d}{source}", max_bytes)
         if result.exit_code is not None:
             self._program = program
         return result
