@@ -74,6 +74,11 @@ class TextPolicy:
             raise ValueError(
                 f"the prompt has {len(prompt_ids)} tokens; expected 1 to {context_length - 1}"
             )
+        if (token_id := max(prompt_ids)) >= self._vocabulary_size:
+            raise ValueError(
+                f"the prompt has the token {token_id}, which is outside the model's vocabulary "
+                f"of {self._vocabulary_size}"
+            )
         return prompt_ids, min(request.sampling.max_tokens, context_length - len(prompt_ids))
 
     def check_request(self, request: GenerationRequest) -> None:

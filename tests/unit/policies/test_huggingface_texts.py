@@ -8,7 +8,7 @@ from rollex.environments.interface import Score
 from rollex.execution.engine import Engine
 from rollex.execution.interface import Job
 from rollex.policies import load_policy
-from rollex.policies.interface import GenerationRequest
+from rollex.policies.interface import Agreement, GenerationRequest
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.seeds import build_position_seeds
@@ -16,7 +16,7 @@ from tests.support.plugins import ScriptedPolicy
 
 pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
 
-from tests.unit.policies.test_huggingface import create_policy, tokenizers
+from tests.unit.policies.test_huggingface import create_policy, create_weights, tokenizers
 
 
 class RecordingEnvironment:
@@ -140,3 +140,28 @@ def test_a_claim_convicts_unless_an_earlier_release_may_have_decoded_another_tex
     assert engine.score_payload(
         replace(job, is_evidence=True), encode_payload(payload)
     ).is_reproducible
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"), [("\U0001fa77", Agreement.DOUBTFUL), ("é", Agreement.MISMATCH)]
+)
+def test_a_printed_list_is_the_same_on_every_python(tmp_path, text, expected):
+    weights = create_weights(create_policy(tmp_path), 0)
+    (tmp_path / "chat_template.jinja").write_text("a {{ [messages[0].content] }}")
+    policy = load_policy(PluginSpec("huggingface", {"model": str(tmp_path)}))
+    request = GenerationRequest(text, 0, SamplingParameters(4))
+    [generation] = policy.generate_tokens(weights, [request])
+    forged = replace(generation, log_probabilities=generation.log_probabilities - 1)
+    comparisons = policy.verify_tokens(weights, [request] * 2, [generation, forged])
+    assert [each.agreement for each in comparisons] == [Agreement.MATCH, expected]
+    assert policy.encode_prompt(text) == policy.files.tokenizer.encode(f"a ['{text}']")
+
+
+def test_a_prompt_token_that_the_model_lacks_is_refused(tmp_path):
+    create_policy(tmp_path)
+    tokenizer = tokenizers.Tokenizer.from_file(str(tmp_path / "tokenizer.json"))
+    tokenizer.add_special_tokens(["[PAD]"])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    policy = load_policy(PluginSpec("huggingface", {"model": str(tmp_path)}))
+    with pytest.raises(ValueError, match="outside the model's vocabulary"):
+        policy.check_request(GenerationRequest("a [PAD]", 0, SamplingParameters(16)))

@@ -9,6 +9,7 @@ import copy
 import json
 import re
 import sys
+import unicodedata
 from collections.abc import Sequence
 from functools import partial
 from http import HTTPStatus
@@ -37,6 +38,8 @@ from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.prompts import Message
 from rollex.protocol.reasoning import is_delimiter_token
 
+# Every release of Python escapes a character for private use.
+_UNPRINTABLE = "\U000f0000"
 _FILE_NAMES = (
     "config.json",
     "generation_config.json",
@@ -169,7 +172,28 @@ class ModelFiles:
         return list(self.tokenizer.encode(text))
 
     def encode_messages(self, messages: list[Message]) -> list[int]:
+        """As with `int8`, a printed list or dictionary shows recent characters unescaped."""
+        if characters := self.list_printed_characters(messages):
+            text = portable_text = self.render_messages(messages)
+            for character in characters:
+                portable_text = portable_text.replace(ascii(character)[1:-1], character)
+            if portable_text != text:
+                return list(self.tokenizer.encode(portable_text, add_special_tokens=False))
         return list(self._apply_chat_template(messages, tokenize=True))
+
+    def list_printed_characters(self, messages: list[Message]) -> list[str]:
+        """Return the characters that Unicode 3.2 lacks, if the template passes one to `repr`.
+
+        That escapes whatever the Unicode tables of this release of Python lack.
+        """
+        encoded = json.dumps(messages, ensure_ascii=False, default=str)
+        characters = [
+            each for each in sorted(set(encoded)) if unicodedata.ucd_3_2_0.category(each) == "Cn"
+        ]
+        if not characters:
+            return []
+        probe = json.loads(encoded.translate(dict.fromkeys(map(ord, characters), _UNPRINTABLE)))
+        return characters if ascii(_UNPRINTABLE)[1:-1] in self.render_messages(probe) else []
 
     def render_messages(self, messages: list[Message]) -> str:
         text = self._apply_chat_template(messages, tokenize=False, sanitize_control_tokens=False)

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 from collections.abc import Sequence
 from functools import cached_property, partial
 from pathlib import Path
@@ -33,6 +34,7 @@ from rollex.policies.tolerant import (
 from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
+from rollex.protocol.prompts import decode_conversation
 
 _FINGERPRINT_PROMPT = "Ünïcode, 数学 and  1,234.5\n\tdef f(): pass"
 
@@ -89,8 +91,14 @@ class HuggingFacePolicy(TextPolicy):
     def start_replay(self, request: GenerationRequest, generation: Generation) -> Replay:
         prompt_ids = self.encode_prompt(request.prompt)
         rejection = self._reject_impossible(request, generation)
+        tolerance = self._tolerance
+        # A worker of 0.7.0 escapes such a character as its own Python does, so it is never banned.
+        if self._uses_chat_template and self.files.list_printed_characters(
+            decode_conversation(request.prompt)
+        ):
+            tolerance = Tolerance(tolerance.match_margin, math.inf)
         return HuggingFaceReplay(
-            self.network, self._tolerance, request, prompt_ids, generation, rejection
+            self.network, tolerance, request, prompt_ids, generation, rejection
         )
 
     def verify_tokens(
