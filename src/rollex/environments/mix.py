@@ -58,7 +58,7 @@ class MixEnvironment:
         for name, environment in self._environments.items():
             own = _SetProblems(name, stored)
             if own and isinstance(environment, ResumableEnvironment):
-                yield from _wrap_problems(name, environment.reload_problems(own))
+                yield from (_wrap_problem(name, each) for each in environment.reload_problems(own))
             else:
                 yield from _wrap_problems(name, iterate_problems(environment))
 
@@ -131,7 +131,7 @@ def _is_training_set(spec: SetOptions) -> bool:
 def _wrap_problems(set_name: str, problems: Iterable[Problem]) -> Iterator[Problem]:
     problem = None
     for problem in problems:
-        yield Problem(problem.prompt, [set_name, problem.reference], problem.tool)
+        yield _wrap_problem(set_name, problem)
     if problem is None:
         raise ConfigError(f"set {set_name!r} of run.environment has no problems")
 
@@ -154,6 +154,10 @@ class _SetProblems(Sequence[Problem]):
         if isinstance(index, slice):
             return [_unwrap_problem(self._problems[each]) for each in self._indexes[index]]
         return _unwrap_problem(self._problems[self._indexes[index]])
+
+
+def _wrap_problem(set_name: str, problem: Problem) -> Problem:
+    return Problem(problem.prompt, [set_name, problem.reference], problem.tool)
 
 
 def _unwrap_problem(problem: Problem) -> Problem:

@@ -89,3 +89,67 @@ def test_a_run_of_0_7_0_keeps_its_problems(tmp_path):
     stored = [parse_row(row, rules_version=3) for row in rows]
     assert "-3" not in str(stored) and "Small" not in str(stored)
     assert PythonEnvironment(write_rows(tmp_path / "a", rows)).reload_problems(stored) == stored
+
+
+@pytest.mark.parametrize("change", ["append", "prepend", "repair", "option", "none"])
+def test_a_reload_notices_rows_that_it_would_load(tmp_path, change):
+    rows = [CASES | {"solution": "print(0)", "tests": EXTRA_CASES}, CASES]
+    rows.append(CASES | {"question": "If there are several, print any."})
+    stored = PythonEnvironment(write_rows(tmp_path / "a", rows)).load_problems()
+    new_row = CASES | {"question": "Another."}
+    changed = {
+        "append": [*rows, new_row],
+        "prepend": [new_row, *rows],
+        "repair": [new_row, *rows[1:]],
+    }
+    path = write_rows(tmp_path / "b", changed.get(change, [row | {"id": 1} for row in rows]))
+    environment = PythonEnvironment(path, keep_multiple_outputs=change == "option")
+    assert (environment.reload_problems(stored) == stored) == (change == "none")
+
+
+def find_skip_reason(environment, tests):
+    row = {"question": "Write `f`.", "test": f"import pytest, unittest\n{tests}"}
+    return environment._find_defect(row, parse_row(row)) or ""
+
+
+@pytest.mark.parametrize(
+    ("tests", "reason"),
+    [
+        ("@pytest.fixture(scope='module')\ndef n(): return []", "scope='module'"),
+        ("from pytest import fixture as x\n@x(name='n')\ndef m(): return 1", "name='n'"),
+        ("@pytest.mark.parametrize('n', [2], indirect=True)\ndef test_b(n): f(n)", "indirect"),
+        ("@pytest.mark.xfail(raises=KeyError)\ndef test_b(): f(1)", "raises=KeyError"),
+        ("@pytest.mark.filterwarnings('error')\ndef test_b(): f(1)", "filterwarnings"),
+        ("def test_b():\n with pytest.raises(KeyError, check=bool): f(1)", "check=bool"),
+        ("def test_b():\n with pytest.warns(UserWarning): f(1)", "pytest.warns"),
+        ("def setUpModule(): pass", "setUpModule"),
+        ("class Checks:\n __test__ = True", "__test__"),
+        ("class A(unittest.TestCase):\n @pytest.fixture\n def n(self): pass", "class A"),
+        ("def test_b(): assert Counter(f([1])) == Counter([1])", "`Counter` without importing"),
+        ("@pytest.mark.slow\ndef test_b(): assert f([2]) == pytest.approx([2], rel=0.1)", ""),
+        ("from solution import Counter\ndef test_b(): assert Counter(1) == 2", ""),
+    ],
+)
+def test_a_row_whose_verdict_could_differ_from_pytest_is_skipped(environment, tests, reason):
+    defect = find_skip_reason(environment, f"def test_a(): assert f([1]) == [1]\n{tests}")
+    assert reason in defect and bool(defect) == bool(reason)
+
+
+@pytest.mark.parametrize(("argument", "is_skipped"), [("items", True), ("items[:]", False)])
+def test_a_row_that_an_emptied_argument_passes_is_skipped(environment, argument, is_skipped):
+    tests = f"def test_a():\n items = [2, 1]\n assert f({argument}) == sorted(items)"
+    assert ("empties its arguments" in find_skip_reason(environment, tests)) == is_skipped
+
+
+@pytest.mark.parametrize(
+    ("result", "expected", "score"),
+    [
+        ("numpy.array([[6.0, 6.0]])", "approx(6)", 1),
+        ("numpy.array([6.0, 7.0])", "approx(6)", 0),
+        ("2 * 10**17 + 1", "approx(2 * 10**17, abs=0)", 0),
+    ],
+)
+def test_approx_compares_as_pytest_does(environment, result, expected, score):
+    problem = parse_row({"question": "?", "test": f"def test_a(): assert f() == pytest.{expected}"})
+    program = f"import numpy\ndef f(): return {result}"
+    assert environment.score_completion(problem, program).value == score

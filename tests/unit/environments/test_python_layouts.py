@@ -104,7 +104,9 @@ def test_malformed_tests_are_reported(tests, message):
 )
 def test_an_unsolvable_row_is_skipped(tmp_path, caplog, fields, message):
     environment = create_environment(tmp_path, [ROW | {"problem": "Other."} | fields, ROW])
-    assert environment.load_problems() == [parse_row(ROW)]
+    [problem] = environment.load_problems()
+    del problem.reference["rows_digest"]
+    assert problem == parse_row(ROW)
     assert "code.jsonl:1: " in caplog.text and message in caplog.text
 
 

@@ -38,7 +38,14 @@ def score_program():
         ("0.333333", "0.33334", 0),
         ("2 0.5", "2.0 5e-1", 1),
         ("1000000000 0.5", "1000000001 0.5", 0),
-        ("1000000000.5", "1000000001.5", 1),
+        ("1000000000.5", "1000000001.5", 0),
+        ("1000000000.5", "1000000000.5000001", 1),
+        ("2500001.25", "2500000.00", 0),
+        ("2500001.250000", "2500000.00", 0),
+        ("0.142857142857142857142857142857", "0.1428571", 0),
+        ("0.3333333333333333", "0.333333", 1),
+        ("50000000000000000 0.5", "50000000000009001.0 0.5", 0),
+        ("0.0", "1e-99999999999999999999", 0),
         ("0.5", "nan", 0),
         ("0.5", "1e999", 0),
         ("10.0", "1_0", 0),
@@ -50,6 +57,22 @@ def score_program():
 def test_outputs_compare_by_token(score_program, expected_output, output, expected):
     tests = [{"input": "", "output": expected_output}]
     assert score_program(tests, f"print({output!r})") == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "stdin", "output", "expected"),
+    [
+        ("The relative error may be 1e-6.", "", "1000000001.5", 1),
+        ("It is correct if |a - b| / b < 10^{-6}.", "", "1000000001.5", 1),
+        ("The error may be 0.01.", "", "1000000000.51", 1),
+        ("The till has a precision of 0.01.", "", "1000000000.51", 0),
+        ("The till has a precision of 0.01.", "", "1000000000.504", 1),
+        ("Convert it.", "1.0000000005e9", "1.0000000005e9", 0),
+    ],
+)
+def test_only_a_stated_error_excuses_a_digit(score_program, text, stdin, output, expected):
+    tests = [{"input": stdin, "output": "1000000000.5"}]
+    assert score_program(tests, f"print({output!r})", text) == expected
 
 
 def test_a_problem_may_allow_any_case_for_yes_and_no(score_program):

@@ -4,7 +4,9 @@ import itertools
 import json
 import math
 import re
+import sys
 from collections.abc import Iterator
+from decimal import Decimal, DecimalException
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.python_problems.reference import CaseReference, build_module
@@ -12,6 +14,11 @@ from rollex.environments.sandbox import ProgramStatus, Sandbox
 
 # The output limit is a multiple of this, since a program can find out its limit.
 _OUTPUT_LIMIT_STEP_BYTES = 8_000_000
+DEFAULT_TOLERANCE = 1e-6
+# A large float cannot meet an absolute error.
+_MIN_RELATIVE_ERROR = 1e-12
+_MIN_ROUNDED_PLACE_COUNT = 6
+_ROUNDED_ERROR, _ROUNDED_RELATIVE_ERROR, _FLOAT_ERROR = map(Decimal, ("1e-6", "1e-9", "1e-14"))
 _FRACTION = re.compile(r"\d\.\d|\de-\d")
 _NUMBER = re.compile(r"[-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?", re.ASCII)
 _JSON_TOKEN = re.compile(r'"[^"]*"|[-+.\w]+|[^\s,:]')
@@ -22,7 +29,7 @@ def score_cases(
     sandbox: Sandbox,
     reference: CaseReference,
     code: str,
-    tolerance: float,
+    tolerance: float | None,
     max_total_s: float | None = None,
 ) -> Score:
     """Score 1 if `code` gives every expected output. The first failure ends the run."""
@@ -41,7 +48,7 @@ def score_cases(
     return Score(1.0)
 
 
-def has_conflicting_cases(reference: CaseReference, tolerance: float) -> bool:
+def has_conflicting_cases(reference: CaseReference, tolerance: float | None) -> bool:
     """Return whether two cases have the same input and different expected outputs."""
     first_outputs: dict[str, str] = {}
     pairs = [
@@ -54,13 +61,24 @@ def has_conflicting_cases(reference: CaseReference, tolerance: float) -> bool:
 
 
 class _Comparer:
-    def __init__(self, reference: CaseReference, tolerance: float) -> None:
+    """Without a `tolerance` or a stated error, each digit of an expected number counts."""
+
+    def __init__(self, reference: CaseReference, tolerance: float | None) -> None:
+        self._is_strict = tolerance is None and not reference.absolute_error
+        is_absolute = tolerance is None and reference.absolute_error > DEFAULT_TOLERANCE
+        tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
         self._ignores_case = reference.ignores_case
         # If every expected number is an integer, so must the program's be.
         self._has_fractions = any(map(_FRACTION.search, reference.outputs))
         self._absolute_error = max(tolerance, reference.absolute_error)
-        self._relative_error = max(tolerance, reference.relative_error)
+        self._relative_error = max(
+            _MIN_RELATIVE_ERROR if is_absolute else tolerance, reference.relative_error
+        )
         self._compare = self._compare_results if reference.function_name else self._compare_outputs
+        # If the inputs have the expected values in another notation, that is the task.
+        cases = reference.inputs, reference.outputs
+        if self._is_strict and self._has_fractions and all(map(self._compare, *cases)):
+            self._has_fractions = all(a.split() == b.split() for a, b in zip(*cases, strict=True))
 
     def is_expected(self, actual: str, expected: str) -> bool:
         return actual == expected or self._compare(actual, expected)
@@ -91,17 +109,13 @@ class _Comparer:
             return actual.lower() == expected.lower()
         are_numbers = _NUMBER.fullmatch(actual) and _NUMBER.fullmatch(expected)
         are_integers = actual.lstrip("+-").isdigit() and expected.lstrip("+-").isdigit()
-        return (
-            bool(are_numbers)
-            and not are_integers
-            and self._is_close(float(actual), float(expected))
-        )
+        return bool(are_numbers) and not are_integers and self._is_close(actual, expected)
 
     def _compare_scalars(self, actual: str, expected: str) -> bool:
         try:
             match json.loads(actual), json.loads(expected):
                 case (float() as x, int() | float() as y) | (int() as x, float() as y):
-                    return x == y or self._is_close(x, y)
+                    return x == y or self._is_close(actual, expected)
                 case int() as x, int() as y:
                     # As in Python, `true` equals 1.
                     return x == y
@@ -109,12 +123,30 @@ class _Comparer:
             pass
         return False
 
-    def _is_close(self, actual: float, expected: float) -> bool:
+    def _is_close(self, actual_text: str, expected_text: str) -> bool:
+        actual, expected = float(actual_text), float(expected_text)
         if not self._has_fractions or not math.isfinite(expected):
             return False
         # The factor is for rounding: 0.333334 - 0.333333 exceeds 1e-6.
         error = max(self._absolute_error, self._relative_error * abs(expected))
-        return abs(actual - expected) <= error * (1 + 1e-6)
+        return abs(actual - expected) <= error * (1 + 1e-6) and (
+            not self._is_strict or _has_expected_digits(actual_text, expected_text)
+        )
+
+
+def _has_expected_digits(actual_text: str, expected_text: str) -> bool:
+    """A number with at least six places that a float can hold is taken for a rounded result."""
+    try:
+        actual, expected = Decimal(actual_text), Decimal(expected_text)
+        difference = abs(actual - expected)
+    except DecimalException:
+        return False
+    _, digits, exponent = expected.as_tuple()
+    is_float = len(digits) <= sys.float_info.dig + 2
+    if is_float and int(exponent) <= -_MIN_ROUNDED_PLACE_COUNT:
+        return difference <= max(_ROUNDED_ERROR, abs(expected) * _ROUNDED_RELATIVE_ERROR)
+    float_error = abs(expected) * _FLOAT_ERROR * is_float
+    return difference < Decimal(f"0.5e{exponent}") + float_error
 
 
 def _iterate_token_blocks(text: str) -> Iterator[list[str]]:

@@ -107,6 +107,14 @@ def find_uncalled_test(tests: ast.Module, prefix: ast.Module) -> str | None:
     return None
 
 
+def passes_variable(tests: ast.Module) -> bool:
+    """Whether one variable is an argument of several calls, so that one could change it."""
+    calls = [node for node in ast.walk(tests) if isinstance(node, ast.Call)]
+    values = [each for call in calls for each in (*call.args, *(k.value for k in call.keywords))]
+    names = [value.id for value in values if isinstance(value, ast.Name)]
+    return len(names) > len(set(names))
+
+
 def _find_prompt_state(tests: ast.Module, prefix: ast.Module, names: Sequence[str]) -> str | None:
     """Find a class or variable of `prefix` that the tests reach. Each process has its own."""
     prefix_sources = set(map(ast.dump, prefix.body))

@@ -3,31 +3,42 @@
 import ast
 import contextlib
 import functools
+import re
 from collections.abc import Iterator, Sequence
+from itertools import chain, islice
 
 import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.problem_files import Row, UnsolvableRowError, iterate_file_problems
-from rollex.environments.python_problems.cases import has_conflicting_cases, score_cases
+from rollex.environments.python_problems.cases import (
+    DEFAULT_TOLERANCE,
+    has_conflicting_cases,
+    score_cases,
+)
 from rollex.environments.python_problems.contract import (
     find_process_state_use,
     find_uncalled_test,
     find_unsupported_use,
     find_unverified_use,
+    passes_variable,
 )
 from rollex.environments.python_problems.extraction import extract_code, extract_script
 from rollex.environments.python_problems.layouts import is_script_row, list_solutions, parse_row
+from rollex.environments.python_problems.prelude import is_library_name
+from rollex.environments.python_problems.pytest_support import find_unsupported_pytest_use
 from rollex.environments.python_problems.reference import CaseReference, Reference, decode_reference
 from rollex.environments.python_problems.rows import RULES_VERSION
-from rollex.environments.python_problems.statements import find_checker_phrase
+from rollex.environments.python_problems.statements import find_checker_phrase, may_allow_error
 from rollex.environments.python_problems.syntax import parse_module
 from rollex.environments.row_files import iterate_rows
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
 from rollex.environments.sandbox.bubblewrap import TotalTimeLimitError
 from rollex.environments.sandbox.runner import MAX_ROUND_TRIP_COUNT
 from rollex.protocol.reasoning import strip_reasoning
-from rollex.protocol.run import Problem
+from rollex.protocol.run import Problem, encode_problems
 
 # A stub's attributes, items and results are new stubs. With length 0 it is false. With length 2
 # it is true, and yields a true and a false item.
@@ -47,8 +58,19 @@ def _create_stubs(names):
     return {{name: Stub() for name in names}}
 globals().update(_create_stubs({names!r}))
 """
+# It passes `sort(items) == sorted(items)`.
+_CLEARING_PROGRAM = """
+def _clear_arguments(*arguments, **keywords):
+    values = [*arguments, *keywords.values()]
+    containers = [value for value in values if isinstance(value, list | dict | set)]
+    for container in containers:
+        container.clear()
+    return containers[0]
+globals().update(dict.fromkeys({names!r}, _clear_arguments))
+"""
 # For all cases. Each sample of a slower row would occupy a verifier for that long.
 _MAX_SOLUTION_TIME_S = 50.0
+_DIGEST_KEY = "rows_digest"
 _CHECKER_FIELDS = ("checker", "generated_checker", "special_judge", "interactor")
 
 
@@ -66,14 +88,14 @@ class PythonEnvironment:
         sha256: str | None = None,
         timeout_s: float = 10.0,
         memory_mb: int = 512,
-        float_tolerance: float = 1e-6,
+        float_tolerance: float | None = None,
         max_test_count: int | None = None,
         check_solutions: bool = True,
         # Keeps 18% of CodeContests' rows, on which a correct program may score 0.
         # Turn it on only to compare with published figures: journal/code-data-sets.md.
         keep_multiple_outputs: bool = False,
     ) -> None:
-        if not 0 <= float_tolerance < 1:
+        if float_tolerance is not None and not 0 <= float_tolerance < 1:
             raise ValueError(
                 f"float_tolerance is {float_tolerance}; expected at least 0 and below 1"
             )
@@ -91,22 +113,47 @@ class PythonEnvironment:
         return list(self.iterate_problems())
 
     def iterate_problems(self) -> Iterator[Problem]:
-        return iterate_file_problems(self._path, self._sha256, self._parse_row, self._find_defect)
+        """The last problem has a digest of all rows, for `reload_problems`."""
+        hasher = blake3()
+
+        def parse_and_hash(row: Row) -> Problem:
+            self._hash_problem(hasher, row, problem := self._parse_row(row))
+            return problem
+
+        problems = iterate_file_problems(
+            self._path, self._sha256, parse_and_hash, self._find_defect
+        )
+        last = next(problems)
+        for problem in problems:
+            yield last
+            last = problem
+        yield replace(last, reference=last.reference | {_DIGEST_KEY: hasher.hexdigest(16)})
 
     def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
         """Return the start of `stored` that the file has, in order, among rows that were skipped.
 
         Run no solution again: that is slow, and a randomized test could end differently.
+        The last problem is missing if the file has other rows than were loaded or skipped.
         """
-        remaining = iter(stored)
+        last_reference = dict(stored[-1].reference)
+        digest, hasher = last_reference.pop(_DIGEST_KEY, None), blake3()
+        remaining = chain(
+            islice(stored, len(stored) - 1), [replace(stored[-1], reference=last_reference)]
+        )
         expected, found_count = next(remaining, None), 0
         # An earlier release may have created the run from a file with repeated keys.
         for _, row in iterate_rows(self._path, self._sha256, allows_repeated_keys=True):
-            if expected is None:
-                break
-            if isinstance(row, dict) and expected in self._iterate_stored_forms(row):
+            if not isinstance(row, dict):
+                continue
+            if digest is not None:
+                with contextlib.suppress(ValueError, UnsolvableRowError):
+                    self._hash_problem(hasher, row, self._parse_row(row))
+            if expected is not None and expected in self._iterate_stored_forms(row):
                 expected, found_count = next(remaining, None), found_count + 1
-        return stored if expected is None else stored[:found_count]
+        if expected is not None:
+            return stored[:found_count]
+        # The problems of 0.7.0 and earlier have no digest.
+        return stored if digest in (None, hasher.hexdigest(16)) else stored[:-1]
 
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None
@@ -122,7 +169,7 @@ class PythonEnvironment:
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         if isinstance(reference, CaseReference):
-            return score_cases(self._sandbox, reference, code, self._float_tolerance)
+            return score_cases(self._sandbox, reference, code, self._select_tolerance(problem))
         program = reference.build_program(code)
         return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
 
@@ -131,6 +178,17 @@ class PythonEnvironment:
         if not self._checks_solutions:
             problem.reference.pop("has_solution", None)
         return problem
+
+    def _select_tolerance(self, problem: Problem) -> float | None:
+        """A prompt may state an error in words from which the loader has not read its size."""
+        is_unread = not problem.reference.get("absolute_error") and may_allow_error(problem.prompt)
+        if self._float_tolerance is None and is_unread:
+            return DEFAULT_TOLERANCE
+        return self._float_tolerance
+
+    def _hash_problem(self, hasher: blake3, row: Row, problem: Problem) -> None:
+        is_skipped = "inputs" in problem.reference and self._find_checker(row, problem.prompt)
+        hasher.update(encode_problems([problem]) + bytes([bool(is_skipped)]))
 
     def _iterate_stored_forms(self, row: Row) -> Iterator[Problem]:
         """Yield the problem that each release stores for `row`."""
@@ -147,12 +205,14 @@ class PythonEnvironment:
             else self._find_case_defect(row, problem.prompt, reference)
         ):
             return defect
+        if isinstance(reference, Reference) and (name := _find_missing_import(row, reference)):
+            return f"the tests use `{name}` without importing it, so a program could define it"
         if not self._checks_solutions:
             return None
         defects = []
         has_solution = isinstance(reference, CaseReference) or reference.has_solution
         for solution in list_solutions(row) if has_solution else ():
-            defects.append(self._run_solution(reference, solution))
+            defects.append(self._run_solution(problem, reference, solution))
             if defects[-1] is None:
                 break
         if defects and defects[-1]:
@@ -161,11 +221,18 @@ class PythonEnvironment:
             self._accepts_stub(reference, n) for n in (0, 2)
         ):
             return "a stub program passes the tests; check that they run and assert its results"
+        if isinstance(reference, Reference) and passes_variable(parse_module(reference.tests)):
+            program = _CLEARING_PROGRAM.format(names=reference.names)
+            if self._accepts_program(reference, program):
+                return "a program that empties its arguments passes the tests; pass it copies"
         return None
 
     def _find_case_defect(self, row: Row, prompt: str, reference: CaseReference) -> str | None:
         if has_conflicting_cases(reference, self._float_tolerance):
             return "two cases have the same input and different expected outputs"
+        return self._find_checker(row, prompt)
+
+    def _find_checker(self, row: Row, prompt: str) -> str | None:
         if self._keeps_multiple_outputs:
             return None
         if name := next(filter(row.get, _CHECKER_FIELDS), None):
@@ -187,6 +254,8 @@ class PythonEnvironment:
         prefix, names = parse_module(reference.prefix), reference.names
         if not reference.has_test_runner and (name := find_uncalled_test(tests, prefix)):
             return f"the tests define `{name}` and never call it, so a wrong program would pass"
+        if reference.has_test_runner and (use := find_unsupported_pytest_use(tests)):
+            return f"the tests use `{use:.60}`, which the sandbox's subset of pytest lacks"
         if reference.has_solution:
             use = find_process_state_use(tests, prefix, names)
         else:
@@ -196,10 +265,12 @@ class PythonEnvironment:
             use = use or find_unverified_use(tests, names)
         return use and f"the tests {use}, which differs when the program runs in another process"
 
-    def _run_solution(self, reference: Reference | CaseReference, solution: str) -> str | None:
+    def _run_solution(
+        self, problem: Problem, reference: Reference | CaseReference, solution: str
+    ) -> str | None:
         try:
             if isinstance(reference, CaseReference):
-                limits = self._float_tolerance, _MAX_SOLUTION_TIME_S
+                limits = self._select_tolerance(problem), _MAX_SOLUTION_TIME_S
                 score, count = score_cases(self._sandbox, reference, solution, *limits), 0
             else:
                 sources = reference.build_program(solution), reference.build_tests()
@@ -220,6 +291,9 @@ class PythonEnvironment:
     def _accepts_stub(self, reference: Reference, length: int) -> bool:
         """Return whether the tests pass if every value of the program is a stub of `length`."""
         program = _STUB_PROGRAM.format(length=length, names=reference.names)
+        return self._accepts_program(reference, program)
+
+    def _accepts_program(self, reference: Reference, program: str) -> bool:
         try:
             return bool(
                 self._sandbox.run_tests(program, reference.build_tests(), reference.names).value
@@ -231,6 +305,16 @@ class PythonEnvironment:
     def _can_import(self, statement: str) -> bool:
         """A timeout proves nothing, since this machine may be busy."""
         return self._sandbox.run_tests("", statement, []) != Score(0.0)
+
+
+def _find_missing_import(row: Row, reference: Reference) -> str | None:
+    """Find a name of the standard library that nothing in the row asks the program to define."""
+    names = [name for name in reference.names if is_library_name(name)]
+    if list_solutions(row) or len(names) == len(reference.names):
+        return None
+    texts = [str(value) for key, value in row.items() if "test" not in key or key == "test_info"]
+    texts += re.findall(r"\bsolution(?:\.\w+| import (?:\([^()]*\)|[\w, ]+))", str(row))
+    return next((name for name in names if not re.search(rf"\b{name}\b", " ".join(texts))), None)
 
 
 def _list_required_imports(node: ast.AST) -> list[str]:

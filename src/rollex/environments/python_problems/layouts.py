@@ -78,7 +78,9 @@ def parse_row(
     if tests.cases:
         if "class Solution" in starter_code and not (tests.function_name or tests.has_call_cases):
             raise UnsolvableRowError("the starter code is a class, but no test calls a method")
-        reference = _read_cases(tests, f"{statement}\n{starter_code}", max_test_count)
+        reference = _read_cases(
+            tests, f"{statement}\n{starter_code}", max_test_count, rules_version
+        )
         names = [reference.function_name] if reference.function_name else []
     elif tests.sources:
         source = normalize_line_breaks("\n".join(tests.sources))
@@ -148,7 +150,9 @@ def _add_instructions(text: str, starter_code: str, names: list[str]) -> str:
     return "\n\n".join([*parts, " ".join([*instructions, _FORMAT_INSTRUCTION])])
 
 
-def _read_cases(tests: RowTests, statement: str, max_count: int | None) -> CaseReference:
+def _read_cases(
+    tests: RowTests, statement: str, max_count: int | None, rules_version: int
+) -> CaseReference:
     function_name, methods = tests.function_name, _METHOD.findall(statement)
     if tests.has_call_cases and not function_name:
         if not methods:
@@ -174,7 +178,7 @@ def _read_cases(tests: RowTests, statement: str, max_count: int | None) -> CaseR
     if all(output.strip() in ("", "null") for output in outputs):
         raise UnsolvableRowError("every expected output is empty, so an empty program would pass")
     ignores_case = not function_name and allows_any_case(statement)
-    errors = find_allowed_errors(statement)
+    errors = find_allowed_errors(statement, excludes_bound=rules_version >= 4)
     return CaseReference(inputs, outputs, function_name, ignores_case, *errors)
 
 

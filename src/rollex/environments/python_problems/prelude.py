@@ -39,6 +39,10 @@ def build_imports(source: str) -> str:
     return "".join(lines)
 
 
+def is_library_name(name: str) -> bool:
+    return name in _map_members_to_modules() or name in ("Decimal", "Fraction")
+
+
 @functools.cache
 def _map_members_to_modules() -> dict[str, str]:
     owners: dict[str, str] = {}

@@ -23,6 +23,14 @@ _STATED_ERROR = re.compile(
             (?P<exponent>[1-9]\d?)
         | 0\.(?P<digits>0+1) ) \b"""
 )
+_POSSIBLE_ERROR = re.compile(
+    r"(?i)\b(?:10[\s^{(]{1,4}|1\W?e\W{0,4})[-\N{MINUS SIGN}]\W{0,3}\d|\b(?:absolute|relative) error"
+)
+
+
+def may_allow_error(statement: str) -> bool:
+    """Whether `statement` has a small power of ten, such as `10^{-6}`, or names an error."""
+    return bool(_POSSIBLE_ERROR.search(statement))
 
 
 def allows_any_case(statement: str) -> bool:
@@ -35,10 +43,13 @@ def find_checker_phrase(statement: str) -> str | None:
     return match and match[0]
 
 
-def find_allowed_errors(statement: str) -> tuple[float, float]:
+def find_allowed_errors(statement: str, *, excludes_bound: bool = True) -> tuple[float, float]:
     """Return the absolute and the relative error that `statement` allows, or zeros."""
     if not (match := _STATED_ERROR.search(statement)):
         return 0.0, 0.0
     error = float(f"1e-{match['exponent'] or len(match['digits'])}")
     context = statement[max(0, match.start() - 40) : match.end() + 40]
+    # "A precision of 0.01" does not allow an error of 0.01.
+    if excludes_bound and match["digits"] and not re.search("(?i)error|within", context):
+        error *= 0.99
     return error, error if "relative" in context.lower() else 0.0

@@ -48,7 +48,8 @@ class approx:  # noqa: N801
         return self._is_close(actual, self._expected)
 
     def _is_close(self, actual: Any, expected: Any) -> bool:
-        actual, expected = _convert_numpy(actual), _convert_numpy(expected)
+        is_array = (converted := _convert_numpy(actual)) is not actual and type(converted) is list
+        actual, expected = converted, _convert_numpy(expected)
         if isinstance(expected, Mapping):
             has_keys = isinstance(actual, Mapping) and set(actual) == set(expected)
             return has_keys and all(self._is_close(actual[key], expected[key]) for key in expected)
@@ -56,13 +57,24 @@ class approx:  # noqa: N801
             items = list(actual) if hasattr(actual, "__len__") else None
             has_length = items is not None and len(items) == len(expected)
             return has_length and all(map(self._is_close, items or [], expected))
+        if is_array:
+            return all(
+                self._is_close(item, expected) for item in sys.modules["numpy"].ravel(actual)
+            )
         if not all(isinstance(x, Number) and not isinstance(x, bool) for x in (actual, expected)):
             return isinstance(actual, bool) == isinstance(expected, bool) and actual == expected
-        actual, expected = complex(actual), complex(expected)
+        # A float would round a large integer or a `Decimal`.
+        if type(actual) is not type(expected):
+            actual, expected = complex(actual), complex(expected)
+        if actual == expected:
+            return True
         if not cmath.isfinite(expected):
             is_nan = cmath.isnan(expected) and cmath.isnan(actual)
-            return bool(actual == expected or (is_nan and self._allows_nan))
-        return bool(abs(actual - expected) <= max(self._relative * abs(expected), self._absolute))
+            return is_nan and self._allows_nan
+        return bool(
+            abs(actual - expected)
+            <= max(float(self._relative) * float(abs(expected)), self._absolute)
+        )
 
 
 def _convert_numpy(value: Any) -> Any:
