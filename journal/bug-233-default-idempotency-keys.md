@@ -12,7 +12,7 @@
 
 **Fix.**
 
-1. The root records the scopes of each step's calls since the checkpoint. A call in the first replayed step whose scope that step did not have is an edit, and takes effect in the open step.
+1. The root records the values that each step since the checkpoint has set. A new call in the first replayed step takes effect in the open step, except for those values ([bug 353](bug-353-replay-undoes-schedule.md)).
    A call whose values were dropped leaves no key. Steps from before the upgrade have no record, so an edit there takes effect at the first launch that replays none of them.
 2. A startup key is marked once a later step makes an unnamed call of its scope. Its repeat is then refused, if it would change a value.
 3. No key is evicted; the 250,001st is refused.

@@ -22,6 +22,7 @@ from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import LOST_RECORDS_RUN_ID
 from rollex.protocol.records import (
     ABANDONED_BAN_DETAIL,
+    ACCOUNT_BAN_PREFIX,
     OVERTAKEN_ENROLLMENT_DETAIL,
     BanCause,
     Checkpoint,
@@ -67,10 +68,9 @@ def end_incomplete_run(
         remote.cell = end_cell_run(remote.cell, state.cell.run_series, known.ended_batch_ids)
         state.root.epoch = max(state.root.epoch, remote.cell.epoch)
         # A forwarded ban that the cell has lost is also among the keys, and keeps its cause.
-        lost_keys = filter(None, known.ban_keys[len(remote.cell.bans) :])
         pending_bans = [
             *known.forwarded_bans[remote.cell.forwarded_ban_count :],
-            *(ForwardedBan(key, BanCause.OPERATOR, ABANDONED_BAN_DETAIL) for key in lost_keys),
+            *_list_lost_bans(known, len(remote.cell.bans)),
         ]
         _adopt_members(state, remote.cell, index)
         _forward_bans(state, remote.cell, index, pending_bans)
@@ -80,6 +80,16 @@ def end_incomplete_run(
 def mark_lost_records(state: State) -> None:
     """Call after `end_incomplete_run` if a cell may lack samples that a checkpoint includes."""
     state.root.ancestor_run_ids += (LOST_RECORDS_RUN_ID,)
+
+
+def _list_lost_bans(known: RemoteCell, first_index: int) -> list[ForwardedBan]:
+    """An account's ban stays one, so that `ban remove --account` lifts it."""
+    bans = []
+    for index, key in enumerate(known.ban_keys[first_index:], first_index):
+        prefix = ACCOUNT_BAN_PREFIX if index in known.account_ban_indexes else ""
+        if key:
+            bans.append(ForwardedBan(key, BanCause.OPERATOR, prefix + ABANDONED_BAN_DETAIL))
+    return bans
 
 
 def _end_root_run(state: State, missing_digests: Container[bytes]) -> list[Checkpoint]:

@@ -1,5 +1,6 @@
 """Changes of the task and of its problems. The root stores them, and every cell follows."""
 
+from collections.abc import Container
 from itertools import compress, zip_longest
 from typing import Any
 
@@ -13,6 +14,8 @@ from rollex.exchange.root.idempotency import (
     find_first_result,
     is_repeated_call,
     is_replayed_call,
+    list_later_values,
+    open_step_values,
     record_call,
 )
 from rollex.exchange.root.learner import check_epoch
@@ -57,8 +60,11 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
     if result := find_first_result(root, key, has_effect):
         return result
     _check_change(root, change)
-    if not (is_replayed := is_replayed_call(root, key)):
+    new_values = _omit_later_settings(root, change, key)
+    is_overridden = not new_values and new_values != change.get_values()
+    if not (is_replayed := is_replayed_call(root, key) or is_overridden):
         change, key = _move_to_open_step(root, change, key)
+        change = TaskChange(change.from_version, **new_values)
     changes = _merge_changes(root, (change, *schedule) if is_replayed else (*schedule, change))
     if len(changes) > _MAX_CHANGE_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"at most {_MAX_CHANGE_COUNT} changes can be stored")
@@ -68,6 +74,8 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
         for task in tasks.values():
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
+    if command.epoch is not None and not is_replayed:
+        open_step_values(root, key).changes.append(change)
     return record_call(root, None if is_replayed else key, change.from_version)
 
 
@@ -123,7 +131,9 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
     store_problem_weights(root, weights)
     update_host_cell(state)
     if isinstance(key, DefaultKey) and key.is_replayed:
-        key = None if is_replayed_call(root, key) else replace(key, is_replayed=False)
+        is_replayed = is_replayed_call(root, key) or not weights
+        key = None if is_replayed else replace(key, is_replayed=False)
+    open_step_values(root, key).problem_indexes.update(dict.fromkeys(weights))
     return record_call(root, key, root.version)
 
 
@@ -152,8 +162,25 @@ def _move_to_open_step(
 
 
 def _select_weights(root: RootState, call: SetProblemWeights | SumWeightChanges) -> dict[int, int]:
-    kept = root.problem_weights if is_replayed_call(root, call.key) else ()
-    return {key: quantize_weight(new) for key, new in call.weights.items() if key not in kept}
+    kept: list[Container[int]] = [root.problem_weights]
+    if not is_replayed_call(root, call.key):
+        kept = [values.problem_indexes for values in list_later_values(root, call.key)]
+    return {
+        index: quantize_weight(new)
+        for index, new in call.weights.items()
+        if not any(index in indexes for indexes in kept)
+    }
+
+
+def _omit_later_settings(
+    root: RootState, change: TaskChange, key: IdempotencyKey | None
+) -> dict[str, Any]:
+    remaining, last_version = change.get_values(), max(change.from_version, root.version)
+    for values in list_later_values(root, key):
+        for later in values.changes:
+            if change.from_version <= later.from_version <= last_version:
+                remaining = _omit_overridden(remaining, later.get_values())
+    return remaining
 
 
 def _sum_changes(state: State, new_weights: dict[int, int]) -> list[int]:

@@ -195,6 +195,8 @@ class CellReport(Struct):
     suspected_worker_ids: list[int] = []
     # By ban index from `CellUpdate.ban_key_count` on, the worker's key, or b"" if it is lifted.
     ban_keys: dict[int, bytes] = {}
+    # The indexes of `ban_keys` that the lift of an account's ban ends.
+    account_ban_indexes: list[int] = []
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -89,20 +89,21 @@ async def test_startup_change_that_a_replay_made_first_leaves_a_later_revision()
 async def run_launches(harness, launches, set_value, are_later_calls_named):
     """Each launch is a list of steps, and each step a list of values to set in it.
 
-    After an unnamed call of a later step, the repeat of a startup call may be refused. That ends
-    the launches, with a result of False.
+    A call must be refused exactly if it is a launch's first, repeats the first launch's, and that
+    launch has an unnamed later call. That ends the launches, with a result of False.
     """
+    first_values, *later_steps = launches[0]
+    is_ambiguous = first_values and any(later_steps) and not are_later_calls_named
     names = map(str, itertools.count())
-    for steps in launches:
+    for launch_index, steps in enumerate(launches):
         await harness.restart_learner()
+        if launch_index and is_ambiguous and steps[0][:1] == first_values[:1]:
+            with pytest.raises(RefusedError, match="may be a repeat or a change"):
+                await set_value(first_values[0], None)
+            return False
         for index, values in enumerate(steps):
             for value in values:
-                try:
-                    await set_value(value, next(names) if index and are_later_calls_named else None)
-                except RefusedError as error:
-                    assert "may be a repeat or a change" in error.detail
-                    assert not (index or are_later_calls_named)
-                    return False
+                await set_value(value, next(names) if index and are_later_calls_named else None)
             await harness.publish_version()
     return True
 
@@ -314,14 +315,17 @@ async def test_part_of_a_startup_call_is_a_new_call(weights, monkeypatch):
     assert harness.state.problem_weights.get_weight(3) == quantize_weight(1)
 
 
-async def test_replayed_problem_weight_does_not_undo_a_later_one():
+@pytest.mark.parametrize("first_step", [0, 1])
+async def test_replayed_problem_weight_does_not_undo_a_later_one(first_step):
     harness = await create_learner_harness()
-    await publish_weights(harness)
+    for _ in range(first_step):
+        await publish_weights(harness)
     for weight in (2, 0):
         await harness.learner.set_problem_weights({3: weight})
         await publish_weights(harness)
     await harness.restart_learner()
-    await publish_weights(harness)
+    for _ in range(first_step):
+        await publish_weights(harness)
     await harness.learner.set_problem_weights({3: 2, 4: 2})
     assert [*map(harness.state.problem_weights.get_weight, (3, 4))] == [0, quantize_weight(2)]
 

@@ -55,11 +55,30 @@ async def test_first_replayed_step_of_a_schedule_undoes_no_later_step(replayed_v
         await set_values(harness, 2 + step)
         await (harness.publish_version() if step == 0 else publish_weights(harness))
     if is_upgraded:
-        harness.root.call_scopes = {}
+        harness.root.step_values = {}
         complete_format_6(harness.exchange.state)
     await harness.restart_learner()
     await set_values(harness, replayed_value)
     assert await get_values(harness) == (5, 5)
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("is_in_open_step", [False, True])
+async def test_restated_value_of_the_checkpoint_undoes_no_later_step(is_named, is_in_open_step):
+    harness = await create_learner_harness()
+    await set_values(harness, 9)
+    await harness.publish_version()
+    await publish_weights(harness)
+    keys = [{"idempotency_key": name} if is_named else {} for name in ("task", "weights")]
+    await harness.learner.change_task(max_tokens=5, **keys[0])
+    await harness.learner.set_problem_weights({3: 5}, **keys[1])
+    if not is_in_open_step:
+        await publish_weights(harness)
+    await harness.restart_learner()
+    await harness.learner.change_task(max_tokens=7, temperature=0.5)
+    await harness.learner.set_problem_weights({3: 7, 4: 7})
+    assert await get_values(harness) == (5, 5)
+    assert ((await get_sampling(harness)).temperature, *get_weights(harness, 4)) == (0.5, 7)
 
 
 @pytest.mark.parametrize("is_weight", [False, True])

@@ -8,6 +8,7 @@ from rollex.exchange.survivors import end_incomplete_run, reconcile_survivor
 from rollex.protocol import commands
 from rollex.protocol.cells import MIN_SKIPPED_WORKER_IDS, WORKER_IDS_PER_CELL
 from rollex.protocol.queries import ListWorkers
+from rollex.protocol.records import is_account_ban
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.exchange import hash_text
 from tests.unit.exchange.test_cells import TwoCells
@@ -52,6 +53,22 @@ def test_ban_in_cell_0_follows_a_machine_whose_arrival_was_lost(command):
     recover_cells(cells)
     [worker] = cells.remote.query(ListWorkers())
     assert (worker.public_key, worker.is_banned) == (hash_text("lab"), True)
+
+
+@pytest.mark.parametrize("has_own_ban", [False, True])
+def test_lost_ban_of_an_account_is_repeated_as_one(has_own_ban):
+    cells = TwoCells()
+    move_account(cells, lost_cell_index=1)
+    survivor = copy_exchange(cells.remote)
+    cells.apply(command := commands.SetAccountBan("lab", True))
+    for each in [command, commands.AddBan(NEW_ID, "")][: 1 + has_own_ban]:
+        cells.remote.apply(each, 0)
+    cells.reconcile_cell()
+    cells.remote = survivor
+    recover_cells(cells)
+    cell = cells.remote.state.cell
+    ban = cell.bans[cell.workers[NEW_ID].ban_index]
+    assert is_account_ban(ban.cause, ban.detail) != has_own_ban
 
 
 def test_machine_whose_arrival_was_lost_keeps_its_credit_and_takes_no_lost_id():

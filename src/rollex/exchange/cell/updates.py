@@ -21,7 +21,7 @@ from rollex.protocol.cells import (
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.queries import RunPosition
-from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, Ban, BanCause
+from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, Ban, BanCause, is_account_ban
 from rollex.protocol.samples import get_page_index
 
 
@@ -64,6 +64,11 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         state.run_series,
         select_top_counts(state.leaderboard.values()) if update.manifest else [],
         ban_keys={index: get_reported_key(state.bans[index]) for index in key_indexes},
+        account_ban_indexes=[
+            index
+            for index in key_indexes
+            if is_account_ban(state.bans[index].cause, state.bans[index].detail)
+        ],
     )
 
 

@@ -42,11 +42,13 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         batch_ids=[],
         evidence={},
         ban_keys={},
+        account_ban_indexes=[],
         suspected_batch_ids=[],
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
     while len(cell.ban_keys) in report.ban_keys:
         cell.ban_keys.append(report.ban_keys[len(cell.ban_keys)])
+    cell.account_ban_indexes |= dict.fromkeys(report.account_ban_indexes)
     if report.progress:
         cell.progress = max(report.progress, cell.progress or report.progress)
     cell.refused_batch_ids = [

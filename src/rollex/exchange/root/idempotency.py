@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from rollex.exchange.root.state import KeyRecord, RootState
+from rollex.exchange.root.state import KeyRecord, RootState, StepValues
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.task_changes import CallResult, DefaultKey, IdempotencyKey, NamedKey
 
@@ -46,12 +46,28 @@ def is_repeated_call(root: RootState, key: IdempotencyKey | None) -> bool:
 
 
 def is_replayed_call(root: RootState, key: IdempotencyKey | None) -> bool:
-    """Return whether the call is part of a step's replay, and not an edited or new startup call."""
+    """Return whether the call is part of a step's replay, and cannot be a new startup call."""
     if not (isinstance(key, DefaultKey) and key.is_replayed):
         return False
-    if not key.is_startup or key.step < root.first_recorded_step:
-        return True
-    return key.calls[0][1] in root.call_scopes.get(key.step, ())
+    return not key.is_startup or key.step < root.first_recorded_step
+
+
+def list_later_values(root: RootState, key: IdempotencyKey | None) -> list[StepValues]:
+    """Return what the steps that a startup call's launch replays have set. They override it."""
+    if not (isinstance(key, DefaultKey) and key.is_replayed):
+        return []
+    return [values for step, values in root.step_values.items() if step >= key.step]
+
+
+def open_step_values(root: RootState, key: IdempotencyKey | None) -> StepValues:
+    """Return the record for the values of a trainer's call. That of a startup call is discarded."""
+    if key is None or (isinstance(key, DefaultKey) and key.is_startup):
+        return StepValues()
+    checkpoint_version = root.get_run()[1].version
+    root.step_values = {k: v for k, v in root.step_values.items() if k >= checkpoint_version}
+    # A named call may be a startup call, so it overrides only those of earlier steps.
+    step = key.step if isinstance(key, DefaultKey) else root.version - 1
+    return root.step_values.setdefault(step, StepValues())
 
 
 def record_call(root: RootState, key: IdempotencyKey | None, version: int) -> CallResult:
@@ -69,9 +85,6 @@ def record_call(root: RootState, key: IdempotencyKey | None, version: int) -> Ca
 
 
 def _record_step_call(root: RootState, key: DefaultKey) -> None:
-    checkpoint_version = root.get_run()[1].version
-    root.call_scopes = {k: v for k, v in root.call_scopes.items() if k >= checkpoint_version}
-    root.call_scopes.setdefault(key.step, {})[key.calls[0][1]] = None
     scopes = [scope for _, scope in key.calls]
     root.startup_keys |= {
         identifier: replace(record, is_scheduled=True)

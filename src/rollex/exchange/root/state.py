@@ -26,7 +26,7 @@ from rollex.protocol.releases import ReleaseNotice
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.samples import GroupStatistics
 from rollex.protocol.settings import RunSettings
-from rollex.protocol.task_changes import TaskSchedule
+from rollex.protocol.task_changes import TaskChange, TaskSchedule
 
 
 class PinnedArtifact(Struct, array_like=True):
@@ -69,6 +69,7 @@ class RemoteCell(Struct):
     refused_batch_ids: list[BatchId] = []
     # By ban index. They outlive the cell, unlike the bans' records.
     ban_keys: list[bytes] = []
+    account_ban_indexes: dict[int, None] = {}
 
     def get_next_worker_id(self, skipped_count: int) -> int:
         return self.report.cell_index * WORKER_IDS_PER_CELL + skipped_count + self.count_workers()
@@ -86,6 +87,11 @@ class MoveSuspension(Struct, array_like=True):
     count: int = 0
     # While it is suspended, its machines work in cell 0.
     is_active: bool = False
+
+
+class StepValues(Struct):
+    changes: list[TaskChange] = []
+    problem_indexes: dict[int, None] = {}
 
 
 class KeyRecord(Struct, frozen=True, array_like=True, gc=False):
@@ -210,9 +216,9 @@ class RootState(Struct):
     last_inexact_version: int = 0
     # Those that a ban has made cell 0 abort. `RemoteCell` has the other cells'.
     refused_batch_ids: list[BatchId] = []
-    # By step since the checkpoint, the scopes of its calls that were not startup calls.
-    call_scopes: dict[int, dict[bytes, None]] = {}
-    # Earlier steps began under a release that recorded no `call_scopes`.
+    # By step since the checkpoint, what the trainer has set in it, apart from startup calls.
+    step_values: dict[int, StepValues] = {}
+    # Earlier steps began under a release that recorded no `step_values`.
     first_recorded_step: int = 0
     # The first step that had no batch when `max_lag` last changed.
     max_lag_start_step: int = 0
