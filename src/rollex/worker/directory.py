@@ -105,6 +105,8 @@ class DirectoryDisk:
         path, data = self._get_version_path(), encode_record(version)
         for attempt_index in itertools.count():
             try:
+                # Its owner may have deleted it.
+                self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
                 await asyncio.to_thread(update_small_file, path, data)
                 return
             except OSError as error:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import shutil
 import threading
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from rollex.worker.control import request_pause
 from rollex.worker.directory import DirectoryDisk
 from rollex.worker.disk import TrustState
 from rollex.worker.quota import MonthlyDownloads
+from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 from tests.unit.worker.test_worker_files import RUN_ID, create_submission
 
@@ -127,6 +129,12 @@ async def test_version_that_cannot_be_stored_is_not_used_until_it_is(tmp_path, m
         await wait_until(lambda: len(failures) > 3 or saving.done())
         assert not saving.done()
     await saving
+    assert DirectoryDisk(tmp_path).open_run(RUN_ID) == (3, [])
+
+
+async def test_version_is_saved_after_the_directory_was_deleted(disk, tmp_path):
+    shutil.rmtree(tmp_path)
+    await asyncio.wait_for(disk.save_highest_version(3), WAIT_TIMEOUT_S)
     assert DirectoryDisk(tmp_path).open_run(RUN_ID) == (3, [])
 
 
