@@ -38,6 +38,7 @@ from rollex.exchange.cell.verification.audits import (
     hold_suspected_samples,
     start_audit,
     start_probation_audits,
+    withhold_sample,
 )
 from rollex.exchange.cell.verification.checks import list_suspected_batch_ids
 from rollex.exchange.cell.verification.state import AuditKind
@@ -298,7 +299,7 @@ def _remove_flagged_samples(state: CellState, claimed: list[Sample], request: Se
             discard_sample(state, sample, REJECTED)
             state.record_lost_payload()
         elif sample.sample_id in withheld_ids and not sample.is_reexecuted:
-            _withhold_sample(state, sample)
+            withhold_sample(state, sample)
         elif sample.sample_id in contested_ids:
             group = state.get_group(sample.task_id)
             group.contested_ids = tuple(dict.fromkeys((*group.contested_ids, sample.sample_id)))

@@ -7,9 +7,10 @@ what the seal needs (journal/step-end.md).
 import msgspec
 
 from rollex.exchange.cell.batches.state import WholeClaim
-from rollex.exchange.cell.lifecycle import GroupPart
+from rollex.exchange.cell.lifecycle import CLAIMED, GroupPart
 from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.audits import list_later_sample_ids
 from rollex.protocol.commands import SealRequest
 from rollex.protocol.rewards import add_rewards
 from rollex.protocol.samples import Sample
@@ -78,6 +79,9 @@ def _collect_excepted_ids(state: CellState, request: SealRequest) -> set[int]:
         *request.unreadable_sample_ids,
         *request.contested_sample_ids,
     }
+    for sample in state.samples.find_all(request.withheld_sample_ids):
+        if sample.state is CLAIMED and not sample.is_reexecuted:
+            sample_ids.update(list_later_sample_ids(state, sample))
     for worker_id in (*state.verification.probation_queue, *state.verification.suspicions):
         sample_ids.update(state.workers[worker_id].sample_ids)
     return sample_ids

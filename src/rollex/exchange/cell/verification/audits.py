@@ -61,6 +61,8 @@ def start_verification(
     for (worker, sample, reveal), draw in zip(acknowledged, draws, strict=True):
         sample_id, trust = sample.sample_id, worker.trust
         worker.unverified_ids.append(sample_id)
+        # `list_later_sample_ids` needs the order of acknowledgement.
+        worker.sample_ids[sample_id] = worker.sample_ids.pop(sample_id)
         worker.samples_since_audit += 1
         # Before the sample earns credit, which its audit puts at stake.
         if draw < floor:
@@ -119,6 +121,20 @@ def start_audit(
         verification.audit_credit = _add_credit(verification.audit_credit, -1)
 
 
+def list_later_sample_ids(state: CellState, sample: Sample) -> list[int]:
+    """Return the worker's live samples that it had not yet acknowledged before `sample`."""
+    sample_ids = reversed(state.workers[sample.worker_id].sample_ids)
+    return [*takewhile(sample.sample_id.__ne__, sample_ids)][::-1]
+
+
+def withhold_sample(state: CellState, sample: Sample) -> None:
+    """Audit a claimed sample, and make its worker's later ones wait as behind a drawn audit."""
+    sample.was_withheld = True
+    if sample.state is CLAIMED:
+        _unverify_samples(state, state.samples.find_all(list_later_sample_ids(state, sample)))
+    start_audit(state, sample, AuditKind.SUSPICION)
+
+
 def start_requested_audit(state: CellState, sample: Sample) -> None:
     """Audit a sample whose rescore was slow, had a wrong prefix or ended verifiers."""
     if state.settings.verification.max_audit_rate > 0 and state.is_fresh(sample):
@@ -174,10 +190,15 @@ def start_probation_audits(state: CellState, samples: list[Sample]) -> None:
 
 def hold_suspected_samples(state: CellState, samples: list[Sample]) -> None:
     """Make those of `samples` unverified whose worker is in `state.verification.suspicions`."""
+    suspicions = state.verification.suspicions
+    _unverify_samples(state, [sample for sample in samples if sample.worker_id in suspicions])
+
+
+def _unverify_samples(state: CellState, samples: list[Sample]) -> None:
     for sample in reversed(samples):
         is_verified = sample.state is VERIFIED or sample.state is CLAIMED
         is_prepared = sample.sample_id in state.batches.prepared_ids
-        if is_verified and not is_prepared and sample.worker_id in state.verification.suspicions:
+        if is_verified and not is_prepared:
             set_sample_state(state, sample, ACKNOWLEDGED)
             state.workers[sample.worker_id].unverified_ids.insert(0, sample.sample_id)
 
