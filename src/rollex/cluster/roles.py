@@ -269,6 +269,7 @@ def build_verifier_options(config: Config, cache_directory: Path | None) -> "Ver
         voter.required_hosts,
         voter.is_standby,
         config.verifier.tests_scoring_cases,
+        config.verifier.max_memory_mb is not None,
     )
 
 

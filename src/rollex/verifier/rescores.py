@@ -90,6 +90,7 @@ class Rescorer:
         self._known_scores.record_scores(samples, payloads, verdicts)
         self._slots.record_batch_time(len(samples), duration_s)
         if len(samples) == 1:
+            self._slots.record_split_time(samples[0].sample_id, duration_s)
             is_slow = self._slots.record_scoring_time(samples[0].worker_id, duration_s)
             verdicts[0].needs_audit = is_slow
         return verdicts

@@ -78,6 +78,9 @@ class VerifierOptions:
     peers: Sequence[str] = ()
     is_standby: bool = False
     tests_scoring_cases: bool = True
+    # Whether the operator limits a threaded policy's memory. Its engine counts one copy of the
+    # weights, and may use the rest.
+    has_memory_limit: bool = False
 
 
 class _Pool(NamedTuple):
@@ -115,7 +118,13 @@ async def run_verifier(
                 pools.append(_Pool(runner, slots, Leases(), self_test))
             if runners.audit is not None:
                 directory, is_stepwise = options.cache_directory, runners.audit.is_stepwise
-                weights = VerifierWeights(root_blobs, view, directory, updates_in_place=is_stepwise)
+                weights = VerifierWeights(
+                    root_blobs,
+                    view,
+                    directory,
+                    updates_in_place=is_stepwise,
+                    keeps_one_copy=options.has_memory_limit and view.run.description.is_threaded,
+                )
                 await weights.load()
             await _Verifier(options, ledger, blobs, stored, runners, pools, weights).run(views)
         finally:

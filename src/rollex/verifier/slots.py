@@ -15,9 +15,10 @@ from rollex.protocol.samples import Sample
 _TARGET_BATCH_S = 0.05
 _MAX_BATCH_SIZE = 128
 _MEAN_SMOOTHING = 1 / 8
-# A batch that takes longer is cancelled, and samples are then scored one by one for a while.
+# A batch that takes longer is cancelled, and samples are then scored one by one for a while: the
+# longer time if one of its samples proves slow, since a pause of the machine has the same effect.
 BATCH_TIMEOUT_S = 2.0
-_UNBATCHED_S = 600.0
+_MIN_UNBATCHED_S, _UNBATCHED_S = 2.0, 600.0
 # Scoring a sample is slow if it takes this long, and this many times as long as usual.
 MIN_SLOW_SCORING_S = 0.25
 _SLOW_SCORING_FACTOR = 10
@@ -44,6 +45,8 @@ class VerifierSlots:
         self._slots_per_worker = (slot_count + 1) // 2
         self._worker_semaphores: WeakValueDictionary[int, asyncio.Semaphore] = WeakValueDictionary()
         self._unbatched_until = 0.0
+        # Those of the last batches that timed out.
+        self._split_sample_ids: set[int] = set()
         # It starts at the value that gives `batch_size`.
         self._mean_scoring_s = _TARGET_BATCH_S / (batch_size + 0.5)
         self._median_scoring_s = MIN_SLOW_SCORING_S / _SLOW_SCORING_FACTOR
@@ -73,6 +76,11 @@ class VerifierSlots:
     def record_batch_time(self, sample_count: int, duration_s: float) -> None:
         self._mean_scoring_s += _MEAN_SMOOTHING * (duration_s / sample_count - self._mean_scoring_s)
 
+    def record_split_time(self, sample_id: int, duration_s: float) -> None:
+        """Note the time of a sample that was scored alone, perhaps after its batch timed out."""
+        if duration_s > MIN_SLOW_SCORING_S and sample_id in self._split_sample_ids:
+            self._unbatched_until = time.monotonic() + _UNBATCHED_S
+
     def record_scoring_time(self, worker_id: int, duration_s: float) -> bool:
         """Note the time of a sample that was scored alone, and return whether it was slow."""
         median_s = self._median_scoring_s
@@ -89,7 +97,7 @@ class VerifierSlots:
         """A batch gets the timeout of its scoring."""
         if len(samples) == 1:
             return self._reserve_for_worker(samples[0].worker_id)
-        return self._reserve_for_batch()
+        return self._reserve_for_batch(samples)
 
     @contextlib.asynccontextmanager
     async def _reserve_for_worker(self, worker_id: int) -> AsyncIterator[None]:
@@ -108,7 +116,7 @@ class VerifierSlots:
             worker_semaphore.release()
 
     @contextlib.asynccontextmanager
-    async def _reserve_for_batch(self) -> AsyncIterator[asyncio.Timeout]:
+    async def _reserve_for_batch(self, samples: list[Sample]) -> AsyncIterator[asyncio.Timeout]:
         async with self.semaphore:
             if time.monotonic() < self._unbatched_until:
                 raise SplitBatchError
@@ -116,5 +124,7 @@ class VerifierSlots:
                 async with asyncio.timeout(BATCH_TIMEOUT_S) as timeout:
                     yield timeout
             except TimeoutError:
-                self._unbatched_until = time.monotonic() + _UNBATCHED_S
+                if (now := time.monotonic()) >= self._unbatched_until:
+                    self._unbatched_until, self._split_sample_ids = now + _MIN_UNBATCHED_S, set()
+                self._split_sample_ids.update(sample.sample_id for sample in samples)
                 raise SplitBatchError from None

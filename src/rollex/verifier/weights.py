@@ -42,6 +42,7 @@ class VerifierWeights:
         directory: Path | None,
         *,
         updates_in_place: bool = False,
+        keeps_one_copy: bool = False,
     ) -> None:
         self._interruptible_waits: set[asyncio.Timeout] = set()
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
@@ -51,7 +52,7 @@ class VerifierWeights:
         self._store = WeightStore(
             self,
             SharedMemoryStorage() if directory is None else DiskStorage(directory),
-            max_memory_bytes=int(MAX_MEMORY_SHARE * read_memory_limit()),
+            max_memory_bytes=0 if keeps_one_copy else int(MAX_MEMORY_SHARE * read_memory_limit()),
             retained_version_count=version_count,
             retained_download_count=version_count,
         )

@@ -25,6 +25,7 @@ from rollex.verifier.probes import PROBE_SAMPLE_ID
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
 from rollex.verifier.weights import VerifierWeights
+from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -319,3 +320,49 @@ async def test_audit_of_an_expired_sample_outlasts_a_slow_read_of_its_payload(mo
         assert sample.state is SampleState.EXPIRED
         async with run_host(cluster, audits=[MISMATCH] * 2):
             await wait_until(lambda: cluster.state.bans)
+
+
+@pytest.mark.parametrize("keeps_one_copy", [False, True])
+async def test_memory_limit_leaves_one_copy_of_the_weights(keeps_one_copy):
+    async with open_memory_cluster() as cluster:
+        await cluster.publish_versions(2)
+        view = await cluster.ledger.query(GetRun())
+        options = {"updates_in_place": True, "keeps_one_copy": keeps_one_copy}
+        subject = VerifierWeights(cluster.stores, view, None, **options)
+        for version in range(3):
+            await subject.fetch_version(version)
+        assert (subject._store.get_newest(1) is None) == keeps_one_copy
+
+
+async def wait_for_decision(cluster):
+    counts = cluster.state.state_counts
+    await wait_until(lambda: cluster.state.bans or counts[SampleState.VERIFIED])
+
+
+@mark_known_issue("a worker does not audit its own samples, so one flipped bit bans it")
+async def test_one_flipped_bit_on_an_honest_machine_does_not_ban_it():
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster, run_host(cluster):
+        await (volunteer := cluster.add_volunteer()).wait_for_running()
+        policy = volunteer.runner._engine.policy
+
+        def generate_with_fault(weights, requests):
+            del policy.generate_tokens
+            generations = policy.generate_tokens(weights, requests)
+            generations[0].log_probabilities.view("u4")[0] ^= 1
+            return generations
+
+        policy.generate_tokens = generate_with_fault
+        volunteer.permit_batches(2)
+        await wait_for_decision(cluster)
+        assert not cluster.state.bans
+
+
+@mark_known_issue("a cell's only host is trusted for a fault that its self-test misses")
+async def test_only_host_that_fails_real_samples_and_passes_its_own_bans_nobody():
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_host(cluster, audits=[MISMATCH] * 2),
+    ):
+        await cluster.add_volunteer().submit_samples()
+        await wait_for_decision(cluster)
+        assert not cluster.state.bans

@@ -6,7 +6,7 @@ from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.commands import Outcome, TakeChecks
 from rollex.protocol.samples import SampleState
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import HOST, Harness, check_invariants
 from tests.support.voters import FIRST, SECOND, Scenario, get_verifier_id
 
 
@@ -140,3 +140,16 @@ def test_one_slow_audit_barely_raises_the_mean_latency():
     scenario.advance_while_polling(100, renewing_name=FIRST)
     scenario.cast_vote(FIRST, Outcome.PASS)
     assert 0 < scenario.verification.audit_latency_ms < 1000
+
+
+def test_verifier_holds_a_bounded_size_of_payloads():
+    harness = Harness(max_batch_samples=1000)
+    for volunteer in [harness.add_volunteer() for _ in range(8)]:
+        for lease in volunteer.request_grant(40).leases:
+            volunteer.submit(lease, token_count=2**17)
+    rescores = harness.take_checks().rescores
+    assert 100 * 10**6 < sum(sample.payload_size for sample in rescores) < 300 * 10**6
+    assert not harness.exchange.is_ready(TakeChecks(HOST, 1, 10**9, 1, 2048, 0))
+    assert not harness.take_checks().rescores
+    harness.report_verdicts(rescores[:10], False)
+    assert len(harness.take_checks().rescores) == 10

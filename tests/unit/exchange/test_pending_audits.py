@@ -197,3 +197,34 @@ def test_ban_has_its_accounts_samples_audited_also_without_probation():
     harness.apply(commands.AddBan(banned.worker_id, "forgery"))
     assert [*harness.verification.audits] == [lease.sample_id for lease in leases]
     assert not harness.consume()
+
+
+@pytest.mark.parametrize("outcome", [commands.Outcome.PASS, commands.Outcome.FAIL])
+def test_samples_acknowledged_after_a_withheld_one_wait_for_its_audit(outcome):
+    harness = Harness()
+    volunteer = harness.add_volunteer()
+    later, withheld, earlier = volunteer.request_grant(3).leases
+    for lease in (earlier, withheld, later):
+        volunteer.submit(lease)
+    [other] = harness.add_volunteer().submit_samples(1)
+    harness.verify_all()
+    batch = harness.seal_samples(harness.claim_samples()[0], [withheld.sample_id])
+    assert set(get_ids(batch.samples)) == {earlier.sample_id, other.sample_id}
+    check_invariants(harness.state)
+
+    harness.report_verdicts(harness.take_checks().audits, True, outcome)
+    expected_ids = {withheld.sample_id, later.sample_id} if outcome == "pass" else set()
+    assert set(get_ids(harness.consume())) == expected_ids
+
+
+def test_samples_acknowledged_after_a_contested_one_wait_for_its_audit():
+    harness = Harness(group_size=2)
+    [withheld] = harness.add_volunteer().submit_samples(1)
+    contested, *_ = harness.add_volunteer().submit_samples(3)
+    assert withheld.task_id // 2 == contested.task_id // 2
+    harness.verify_all()
+    sample_ids, _ = harness.claim_samples()
+    options = {"contested_sample_ids": [contested.sample_id], "allow_partial": True}
+    batch = harness.seal_samples(sample_ids, [withheld.sample_id], **options)
+    assert len(sample_ids) == 4 and not batch.samples
+    check_invariants(harness.state)

@@ -23,6 +23,7 @@ from rollex.protocol.prompts import encode_conversation
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
+from tests.support.known_issues import mark_known_issue
 from tests.support.stepwise import check_stepwise_policy
 
 huggingface = pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
@@ -118,6 +119,33 @@ def test_generations_match_in_any_batch_and_only_on_their_weights(tmp_path, mode
     assert isinstance(policy.decode_tokens(batched[0]), str)
     [comparison] = policy.verify_tokens(weights, REQUESTS[:1], batched[:1])
     assert comparison.agreement == Agreement.MISMATCH
+
+
+@pytest.mark.parametrize("model_type", ARCHITECTURES)
+def test_long_sample_is_compared_in_parts(tmp_path, model_type, monkeypatch, request):
+    policy = create_policy(tmp_path, model_type=model_type, **ARCHITECTURES[model_type])
+    weights, step_counts = create_weights(policy, 0), []
+    generations = policy.generate_tokens(weights, REQUESTS)
+    measure_errors = huggingface.replay.measure_errors
+
+    def record_step_count(request, generation, logits, *arguments):
+        step_counts.append(len(logits))
+        return measure_errors(request, generation, logits, *arguments)
+
+    monkeypatch.setattr(huggingface.replay, "MAX_COMPARED_STEPS", 3)
+    monkeypatch.setattr(huggingface.replay, "measure_errors", record_step_count)
+    comparisons = policy.verify_tokens(weights, REQUESTS, generations)
+    assert {comparison.agreement for comparison in comparisons} == {Agreement.MATCH}
+    max_step_count = max(step_counts)
+
+    index = max(range(len(REQUESTS)), key=lambda index: len(generations[index].token_ids))
+    generations[index].log_probabilities[0] -= 1
+    assert (
+        policy.verify_tokens(weights, REQUESTS, generations)[index].agreement is Agreement.MISMATCH
+    )
+    if not policy.network.can_pad:
+        request.applymarker(mark_known_issue("this architecture's audit keeps every step's logits"))
+    assert max_step_count == 3
 
 
 @pytest.mark.parametrize("model_type", ARCHITECTURES)

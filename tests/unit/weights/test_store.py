@@ -428,3 +428,13 @@ async def test_next_delta_is_downloaded_while_a_stale_version_is_installed(
     download = store.get_download(chain.artifacts[version + 1].file.index_digest)
     assert (download is not None and download.present_share == 1) == expects_prefetch
     await read_version(store, chain, 7)
+
+
+async def test_full_cache_keeps_the_newest_versions() -> None:
+    chain = VersionChain()
+    store = WeightStore(chain.source, SharedMemoryStorage(), retained_version_count=3)
+    store.updates_in_place = True
+    for version in range(8):
+        await chain.publish_versions()
+        await read_version(store, chain, version)
+    assert [version for version in range(8) if store.pin_version(version)] == [5, 6, 7]

@@ -15,6 +15,8 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
 from rollex.protocol.run import SamplingParameters
 
+# The logits of one step take 0.6 MB with a vocabulary of 150,000 tokens.
+MAX_COMPARED_STEPS = 256
 # The prompt's and the completion's length for each sequence of the check. Two batches alternate,
 # and the first row of each ends first.
 _PROBE_LENGTHS = ((5, 3), (5, 10), (5, 8), (3, 4), (3, 9), (3, 10))
@@ -55,13 +57,23 @@ class HuggingFaceReplay:
         start = len(self._errors)
         token_ids = self._reported.token_ids[: start + token_count - 1].tolist()
         steps = [self._prompt_ids, *([token_id] for token_id in token_ids)][start:]
-        if self._network.can_pad or token_count == len(self._reported.token_ids):
-            inputs = [token_id for step in steps for token_id in step]
-            comparison = self._compare_logits(self._compute_logits(weights, [inputs], token_count))
-            if self._network.can_pad or comparison.agreement is Agreement.MATCH:
+        if not self._network.can_pad and token_count == len(self._reported.token_ids):
+            comparison = self._compare_steps(weights, steps, is_one_pass=True)
+            if comparison.agreement is Agreement.MATCH:
                 return comparison
             self._cache, self._errors = self._create_cache(), np.empty(0)
-        return self._compare_logits(self._compute_logits(weights, steps, 1))
+        for offset in range(0, token_count, MAX_COMPARED_STEPS):
+            part = steps[offset : offset + MAX_COMPARED_STEPS]
+            comparison = self._compare_steps(weights, part, is_one_pass=self._network.can_pad)
+        return comparison
+
+    def _compare_steps(
+        self, weights: Weights, steps: list[list[int]], *, is_one_pass: bool
+    ) -> Comparison:
+        if not is_one_pass:
+            return self._compare_logits(self._compute_logits(weights, steps, 1))
+        inputs = [token_id for step in steps for token_id in step]
+        return self._compare_logits(self._compute_logits(weights, [inputs], len(steps)))
 
     def _create_cache(self) -> BatchCache:
         return BatchCache(self._network.model.config, 1, can_pad=self._network.can_pad)

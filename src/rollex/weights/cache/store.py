@@ -310,12 +310,20 @@ class WeightStore:
             # The first delta shows whether a saved version is from another run.
             is_checked = not self.defers_hashes or base_version == self._restored_version
             is_checked |= artifact.version >= manifest.min_context_version
+            if base_version >= manifest.min_context_version:
+                self._evict_older_copy(base_version, delta.target_size)
             weights = await self._apply_delta(artifact, base, delta, is_checked)
             if isinstance(weights.buffer, SharedBuffer) and delta.keeps_layout(base.buffer):
                 weights = attach_delta(weights, base, download.buffer)
         self.add_version(weights)
         if saved is not None:
             saved.append_version(weights, base, download, self._downloads.count_free_bytes())
+
+    def _evict_older_copy(self, base_version: int, size: int) -> None:
+        """Make room, so that a delta does not overwrite its base while an older copy stays."""
+        version = min(self._versions.keys() - self._pin_counts.keys(), default=base_version)
+        if version < base_version and len(self._versions) >= self._count_retained_copies(size):
+            self._delete_version(version)
 
     async def _apply_delta(
         self, artifact: Artifact, base: Weights, delta: Delta, is_checked: bool

@@ -229,11 +229,14 @@ def select_members(
     if state.verification.suspicions:
         # A batch that was aborted after the suspicion has made its samples verified again.
         hold_suspected_samples(state, claimed)
+    while True:
+        candidates = _group_samples(state, [s for s in claimed if s.state is CLAIMED])
+        # That holds their workers' later samples, which may leave further groups incomplete.
+        if not [part for part in candidates if _withhold_contested_samples(state, *part, request)]:
+            break
     parts, excess_count = [], count_excess_waiting_samples(state)
-    for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):
+    for group, members in candidates:
         group.whole_claim = None
-        if group.contested_ids and len(members) < group.unfinished_count:
-            members = _withhold_contested_samples(state, group, members, request)
         baseline = compute_statistics(state, group, members)
         if (
             excess_count + len(members) <= 0
@@ -242,7 +245,7 @@ def select_members(
         ):
             verify_samples(state, members)
             excess_count = count_excess_waiting_samples(state)
-        elif members:
+        else:
             fix_baseline(state, group, members, baseline)
             parts.append((group, members))
             statistics[group.group_id] = baseline
@@ -305,21 +308,26 @@ def _remove_flagged_samples(state: CellState, claimed: list[Sample], request: Se
             group.contested_ids = tuple(dict.fromkeys((*group.contested_ids, sample.sample_id)))
 
 
-def _withhold_sample(state: CellState, sample: Sample) -> None:
-    sample.was_withheld = True
-    start_audit(state, sample, AuditKind.SUSPICION)
-
-
 def _withhold_contested_samples(
     state: CellState, group: Group, members: list[Sample], request: SealRequest
-) -> list[Sample]:
-    """Re-execute them if `members` will not wait for the rest of `group`. Return the others."""
+) -> bool:
+    """Re-execute them if `members` will not wait for the rest of `group`.
+
+    Return whether any has stopped being claimed.
+    """
+    if not group.contested_ids:
+        return False
+    members = [sample for sample in members if sample.state is CLAIMED]
+    contested = [s for s in members if s.sample_id in group.contested_ids and not s.is_reexecuted]
+    if not contested or len(members) >= group.unfinished_count:
+        return False
     is_incomplete = is_split(group, compute_statistics(state, group, members))
-    if not (is_incomplete and _can_wait(state, members, request)):
-        for sample in members:
-            if sample.sample_id in group.contested_ids and not sample.is_reexecuted:
-                _withhold_sample(state, sample)
-    return [sample for sample in members if sample.state is CLAIMED]
+    if is_incomplete and _can_wait(state, members, request):
+        return False
+    group.whole_claim = None
+    for sample in contested:
+        withhold_sample(state, sample)
+    return any(sample.state is not CLAIMED for sample in contested)
 
 
 def _group_samples(state: CellState, samples: list[Sample]) -> list[GroupPart]:

@@ -79,7 +79,9 @@ def _collect_excepted_ids(state: CellState, request: SealRequest) -> set[int]:
         *request.unreadable_sample_ids,
         *request.contested_sample_ids,
     }
-    for sample in state.samples.find_all(request.withheld_sample_ids):
+    for sample in state.samples.find_all(
+        request.withheld_sample_ids + request.contested_sample_ids
+    ):
         if sample.state is CLAIMED and not sample.is_reexecuted:
             sample_ids.update(list_later_sample_ids(state, sample))
     for worker_id in (*state.verification.probation_queue, *state.verification.suspicions):

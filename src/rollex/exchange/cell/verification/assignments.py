@@ -20,6 +20,8 @@ from rollex.protocol.cells import AUDIT_GRACE_VERSIONS
 from rollex.protocol.commands import Checks, TakeChecks
 from rollex.protocol.limits import CHECK_LEASE_MS
 
+# A verifier reads the payloads of all checks that it holds. This bounds those of one kind.
+MAX_HELD_PAYLOAD_BYTES = 128 * 10**6
 _SPARE_KEY = FIRST_VOTE_KEYS[AuditKind.SPARE]
 
 
@@ -31,7 +33,8 @@ def has_checks(state: CellState, command: TakeChecks) -> bool:
     if command.renewed_rescore_ids or command.renewed_audit_ids:
         return True
     for is_audit, count in ((False, command.rescore_count), (True, command.audit_count)):
-        for key in state.verification.queues[is_audit] if count else ():
+        has_room = count and _count_free_payloads(state, verifier, is_audit) > 0
+        for key in state.verification.queues[is_audit] if has_room else ():
             if next(_iterate_assignable_ids(state, verifier_id, is_audit, key), None) is not None:
                 return True
     has_idle_slot = command.audit_count > 0 and command.idle_audit_count != 0
@@ -92,12 +95,20 @@ def _renew_leases(
 
 
 def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: int) -> None:
-    assignments = state.verification.verifiers[verifier_id].assignments[is_audit]
+    verifier = state.verification.verifiers[verifier_id]
+    assignments = verifier.assignments[is_audit]
+    count = min(count, _count_free_payloads(state, verifier, is_audit))
     if count and not assignments.assigned_at_ms:
         assignments.last_progress_ms = state.time_ms
     assignments.last_ids = []
     for key in _sort_queues(state, is_audit):
         _take_from_queue(state, verifier_id, is_audit, key, count - len(assignments.last_ids))
+
+
+def _count_free_payloads(state: CellState, verifier: Verifier, is_audit: bool) -> int:
+    """The cell's mean size stands for each, which spares the applier a visit of every sample."""
+    max_count = int(MAX_HELD_PAYLOAD_BYTES / max(1.0, state.retention.mean_payload_size))
+    return max_count - len(verifier.assignments[is_audit].assigned_at_ms)
 
 
 def _assign_spare_audits(state: CellState, command: TakeChecks) -> None:
