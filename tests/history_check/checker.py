@@ -972,7 +972,14 @@ class Run:
                     self.report_violation("suspicion_hold", f"{sealed} is sealed during {event}")
             expected_kinds = ("tokens", "version") if is_audit else ("score",)
             is_proof = reveal["forgery_kind"] in expected_kinds and start < end_time - 20
-            if is_proof and not causes and name not in unbanned_names:
+            # Two votes do not suffice, since `verifier clear` or their age may have voided one.
+            is_caught = history.catches[name] or (causes and history.lifts[name])
+            is_recent = any(cause > end_time - 20 for cause in causes)
+            if (
+                is_proof
+                and not (causes and (is_caught or is_recent))
+                and name not in unbanned_names
+            ):
                 unbanned_names.add(name)
                 detail = f"no ban follows {self.verdicts[sample_id]} of {reveal}"
                 is_known = is_confirmed_by_faulty_host(self, reveal, is_audit)
@@ -1100,7 +1107,7 @@ class Run:
         return reveals_by_name
 
     def list_contradicted_ids(self):
-        """A volunteer's check and its sample are both audited if their payloads differ."""
+        """A volunteer's check and its sample are both audited if their generations differ."""
         if not self.history.settings.get("verification.checker_rate"):
             return set()
         reveals = (reveal for reveal in self.reveals.values() if len(reveal["segments"]) == 1)
@@ -1109,7 +1116,13 @@ class Run:
             for others in group_events(reveals, "task_id", "seed").values()
             for reveal in others
             if any(
-                e["segments"] == reveal["segments"] and e["digest"] != reveal["digest"]
+                e["segments"] == reveal["segments"]
+                and (
+                    e["content_digest"] != reveal["content_digest"]
+                    or (
+                        e["digest"] != reveal["digest"] and e["forgery_kind"] not in (None, "score")
+                    )
+                )
                 for e in others
             )
         }
@@ -1121,12 +1134,12 @@ class Run:
         for event in self.events["audits_assigned"]:
             sample_ids = event["sample_ids"]
             queued_count = len(sample_ids) - event.get("spare_count", 0)
-            # The further votes on a disputed spare audit are assigned from the queue.
+            # The repeat of a spare audit, and its further votes, are assigned from the queue.
             extra_ids.update(
                 key
                 for key in sample_ids[:queued_count]
                 if key not in spare_ids
-                or self.find_verdict_time(key, True, DISPUTING_OUTCOMES) > event["time"]
+                or self.find_verdict_time(key, True, (*DISPUTING_OUTCOMES, "pass")) > event["time"]
             )
             spare_ids.update(sample_ids[queued_count:])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}

@@ -89,6 +89,8 @@ class Tick(Command[bool]):
     result_type = bool
 
     limit: Annotated[int, Meta(ge=16, le=2**16)] = 4096
+    # The time since the last tick for which ledger time stood still although verifiers could work.
+    paused_ms: Annotated[int, Meta(ge=0, le=60_000)] = 0
 
 
 class RegisterStore(Command[None]):
@@ -217,6 +219,8 @@ class TakeChecks(Command[Checks]):
     pools: tuple[bool, bool] = (True, True)
     # The audits for which a slot is idle now. Only those may be spare audits. None means all.
     idle_audit_count: _BatchCount | None = None
+    # How long its recent polls took. Its leases and its silence may last twice that much longer.
+    latency_ms: Natural = 0
 
 
 class Outcome(StrEnum):
@@ -226,7 +230,8 @@ class Outcome(StrEnum):
     FAIL = "fail"
     # The host abstains, and the check then needs two votes that agree.
     DOUBTFUL = "doubtful"
-    # The check did not finish. It is repeated, and a host abstains with its third error.
+    # The check did not finish. It is repeated, and a host abstains with its third error. The error
+    # of a rescore does not count if its `Certainty` is VARIABLE.
     ERROR = "error"
 
 

@@ -59,6 +59,8 @@ _BUSY_POLL_S = 0.1
 _STORE_PROBE_INTERVAL_S = 1.0
 # Per poll, so that the reported audit capacity averages over a few seconds.
 _CAPACITY_SMOOTHING = 1 / 32
+# Per poll.
+_LATENCY_DECAY = 0.75
 _EXIT_REPORT_TIMEOUT_S = 1.0
 # A verifier whose scorer has never worked takes one rescore at a time: with three errors on a
 # sample that are not provisional, its host abstains.
@@ -166,7 +168,7 @@ class _Verifier:
             if runner is runners.audit and weights is not None:
                 self._auditor = Auditor(runner, stored.problems, weights, *shared)
                 self._audit_slots = slots
-        self._audit_capacity = 0.0
+        self._audit_capacity = self._latency_s = 0.0
         self._tasks = asyncio.TaskGroup()
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
@@ -228,6 +230,7 @@ class _Verifier:
             options.is_standby,
             (self._rescorer is not None, self._auditor is not None),
             demand.idle_audit_count,
+            round(1000 * self._latency_s),
         )
 
     async def _take_checks(self) -> None:
@@ -236,8 +239,10 @@ class _Verifier:
             command = self._build_poll(sequence)
             # While checks are open, the counts in the command soon become too low.
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
-            next_take_at = time.monotonic() + _COMMAND_INTERVAL_S
+            next_take_at = (started_at := time.monotonic()) + _COMMAND_INTERVAL_S
             checks = await self._ledger.submit(command, wait_s=wait_s)
+            latency_s = time.monotonic() - started_at - wait_s
+            self._latency_s = max(latency_s, _LATENCY_DECAY * self._latency_s)
             await self._stored.fetch_missing(
                 s.problem_index for s in (*checks.rescores, *checks.audits)
             )

@@ -4,7 +4,7 @@ import pytest
 
 from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
-from rollex.protocol.commands import Outcome, TakeChecks
+from rollex.protocol.commands import Outcome, TakeChecks, Tick
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import HOST, Harness, check_invariants
 from tests.support.voters import FIRST, SECOND, Scenario, get_verifier_id
@@ -153,3 +153,24 @@ def test_verifier_holds_a_bounded_size_of_payloads():
     assert not harness.take_checks().rescores
     harness.report_verdicts(rescores[:10], False)
     assert len(harness.take_checks().rescores) == 10
+
+
+def test_slow_replies_of_the_ledger_do_not_give_a_check_to_another_verifier(scenario):
+    sample_ids = [scenario.sample.sample_id]
+    renewals = {"renewed_rescore_ids": sample_ids, "renewed_audit_ids": sample_ids}
+    for _ in range(3):
+        scenario.poll_checks(FIRST, latency_ms=4000, **renewals)
+        scenario.advance_while_polling(8, SECOND)
+        assert not scenario.take_samples(SECOND)
+    scenario.advance_while_polling(4, SECOND)
+    assert scenario.take_samples(SECOND)
+
+
+def test_dead_verifier_loses_its_checks_while_ledger_time_is_paused(scenario):
+    time_ms = scenario.state.time_ms
+    for _ in range(6):
+        scenario.apply(Tick(paused_ms=1000))
+        scenario.poll_checks(SECOND)
+    assert (scenario.state.time_ms, scenario.status.verifier_count) == (time_ms, 1)
+    scenario.take_and_vote(SECOND, Outcome.PASS)
+    assert scenario.sample_state is SampleState.VERIFIED

@@ -23,6 +23,7 @@ _MAX_EXPIRED_SESSIONS = 256
 
 def apply_tick(state: CellState, command: Tick) -> bool:
     limit = command.limit
+    state.verification.paused_ms += command.paused_ms
     has_more_work = sessions.expire_sessions(state, min(limit // 8, _MAX_EXPIRED_SESSIONS))
     has_more_work |= leases.expire_stale_samples(state, limit)
     has_more_work |= leases.expire_overdue_leases(state, 2 * limit)

@@ -22,6 +22,7 @@ from rollex.protocol.limits import CHECK_LEASE_MS
 
 # A verifier reads the payloads of all checks that it holds. This bounds those of one kind.
 MAX_HELD_PAYLOAD_BYTES = 128 * 10**6
+_MAX_GRACE_MS = 60_000
 _SPARE_KEY = FIRST_VOTE_KEYS[AuditKind.SPARE]
 
 
@@ -51,8 +52,10 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
         verifier = Verifier(command.host, command.audit_capacity, 0, sequence, pools=command.pools)
         verification.verifiers[verifier_id] = verifier
         for assignments in verifier.assignments:
-            assignments.last_progress_ms = state.time_ms
-    verifier.last_seen_ms = state.time_ms
+            assignments.last_progress_ms = state.check_time_ms
+    verifier.last_seen_ms = state.check_time_ms
+    # It learns of an assignment after one reply, and its first renewal follows the next.
+    verifier.grace_ms = min(2 * command.latency_ms, _MAX_GRACE_MS)
     if command.sequence > verifier.sequence:
         verifier.sequence, verifier.audit_capacity = command.sequence, command.audit_capacity
         _renew_leases(state, verifier, False, command.renewed_rescore_ids)
@@ -85,7 +88,7 @@ def _renew_leases(
     state: CellState, verifier: Verifier, is_audit: bool, sample_ids: list[int]
 ) -> None:
     assignments, checks = verifier.assignments[is_audit], state.verification.get_checks(is_audit)
-    renewed_at_ms, time_ms = assignments.renewed_at_ms, state.time_ms
+    renewed_at_ms, time_ms = assignments.renewed_at_ms, state.check_time_ms
     for sample_id in sample_ids:
         has_expired = renewed_at_ms.pop(sample_id, None) is None
         if not has_expired or sample_id in assignments.assigned_at_ms:
@@ -99,7 +102,7 @@ def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: in
     assignments = verifier.assignments[is_audit]
     count = min(count, _count_free_payloads(state, verifier, is_audit))
     if count and not assignments.assigned_at_ms:
-        assignments.last_progress_ms = state.time_ms
+        assignments.last_progress_ms = state.check_time_ms
     assignments.last_ids = []
     for key in _sort_queues(state, is_audit):
         _take_from_queue(state, verifier_id, is_audit, key, count - len(assignments.last_ids))
@@ -153,7 +156,7 @@ def _take_from_queue(
         for sample_id in sample_ids:
             del queue[sample_id]
     assignments = verification.verifiers[verifier_id].assignments[is_audit]
-    times_ms = dict.fromkeys(sample_ids, state.time_ms)
+    times_ms = dict.fromkeys(sample_ids, state.check_time_ms)
     assignments.assigned_at_ms |= times_ms
     assignments.renewed_at_ms |= times_ms
     assignments.last_ids += sample_ids
@@ -193,17 +196,20 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
     if (verifier := candidates.get(verifier_id)) is None:
         return -math.inf
 
+    def has_recent_progress(each: Verifier) -> bool:
+        idle_ms = state.check_time_ms - each.assignments[is_audit].last_progress_ms
+        return idle_ms <= CHECK_LEASE_MS + each.grace_ms
+
     def is_stalled(each: Verifier) -> bool:
         assignments = each.assignments[is_audit]
         has_expired_lease = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
-        return has_expired_lease and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS
+        return has_expired_lease and not has_recent_progress(each)
 
     def is_working(each: Verifier) -> bool:
         """One that holds no check and asks for none has its slots filled by calls that hang."""
-        assignments = each.assignments[is_audit]
-        if assignments.assigned_at_ms:
+        if each.assignments[is_audit].assigned_at_ms:
             return not is_stalled(each)
-        return state.time_ms - assignments.last_progress_ms <= CHECK_LEASE_MS
+        return has_recent_progress(each)
 
     needs_standby = all(
         voters[each.host].is_standby
@@ -224,7 +230,7 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
         return -math.inf
     rank = rank_verifier(verifier)
     is_best = not any(rank) or rank == min(map(rank_verifier, candidates.values()))
-    return math.inf if is_best else state.time_ms - CHECK_LEASE_MS
+    return math.inf if is_best else state.check_time_ms - CHECK_LEASE_MS
 
 
 def _may_vote(state: CellState, host: str, key: QueueKey) -> bool:

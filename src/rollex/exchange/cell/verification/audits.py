@@ -86,7 +86,7 @@ def start_verification(
             queued_ids.append(sample_id)
     if queued_ids:
         queue = verification.queues[False].setdefault(_RESCORE_KEY, {})
-        queue |= dict.fromkeys(queued_ids, time_ms)
+        queue |= dict.fromkeys(queued_ids, state.check_time_ms)
 
 
 def start_audit(

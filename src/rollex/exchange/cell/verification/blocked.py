@@ -23,7 +23,7 @@ _MAX_ENDED_AUDITS = 64
 
 def release_blocked_workers(state: CellState) -> None:
     """Call before `update_delays`, whose interval this shares."""
-    if state.time_ms >= state.verification.next_delay_scan_ms:
+    if state.check_time_ms >= state.verification.next_delay_scan_ms:
         _end_repeats(state)
         _skip_rescores(state)
         _end_audits(state)
@@ -31,7 +31,7 @@ def release_blocked_workers(state: CellState) -> None:
 
 def _end_repeats(state: CellState) -> None:
     """A repeat pins its payload and its weights, so it does not wait for an offline host."""
-    cutoff_ms = state.time_ms - REPEAT_TIMEOUT_MS
+    cutoff_ms = state.check_time_ms - REPEAT_TIMEOUT_MS
     for is_audit in (False, True):
         checks = state.verification.get_checks(is_audit)
         blocked_keys = {key for key, _ in iterate_blocked_queues(state, is_audit)}
@@ -63,7 +63,7 @@ def _skip_rescores(state: CellState) -> None:
 
 def _end_audits(state: CellState) -> None:
     """An outage of all hosts delays every check alike, and so ends none."""
-    verification, time_ms = state.verification, state.time_ms
+    verification, time_ms = state.verification, state.check_time_ms
     sample_ids = _iterate_blocked_ids(state, True) if verification.list_verifiers(True) else ()
     verification.audits_blocked_at_ms = times_ms = {
         sample_id: verification.audits_blocked_at_ms.get(sample_id, time_ms)

@@ -51,7 +51,7 @@ def enqueue_check(
     check.queue_key = key
     if (queue := queues.get(key)) is None:
         queue = queues[key] = {}
-    queue[sample_id] = state.time_ms
+    queue[sample_id] = state.check_time_ms
 
 
 def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
@@ -72,7 +72,7 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
     key = QueueKey(check.kind, is_disputed, *hosts, count_exits(check), tuple(holder_ids))
     is_delayed = is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased)
     if is_delayed and not check.is_optional:
-        state.verification.delayed_checks.setdefault((is_audit, sample_id), state.time_ms)
+        state.verification.delayed_checks.setdefault((is_audit, sample_id), state.check_time_ms)
     if is_leased or key != check.queue_key:
         _dequeue_check(state, is_audit, sample_id, check)
         if not is_leased:

@@ -47,18 +47,18 @@ def record_audit_latency(state: CellState, latency_ms: int) -> None:
 
 def update_delays(state: CellState) -> None:
     verification = state.verification
-    if state.time_ms < verification.next_delay_scan_ms:
+    if state.check_time_ms < verification.next_delay_scan_ms:
         return
     verification.is_behind = _has_backlog(state, True) or _has_backlog(state, False)
     _update_delayed_workers(state)
     check_count = len(verification.rescores) + len(verification.audits)
     interval_ms = min(check_count // _CHECKS_PER_SCAN_INTERVAL_MS, _MAX_SCAN_INTERVAL_MS)
-    verification.next_delay_scan_ms = state.time_ms + interval_ms
+    verification.next_delay_scan_ms = state.check_time_ms + interval_ms
 
 
 def iterate_long_check_ids(state: CellState) -> Iterator[tuple[bool, int]]:
     """Yield the keys of `delayed_checks` that are older than a step and than a usual audit."""
-    return _iterate_older_ids(state.verification.delayed_checks, _find_long_check_cutoff_ms(state))
+    return iterate_older_ids(state.verification.delayed_checks, _find_long_check_cutoff_ms(state))
 
 
 def describe_pool(state: CellState, is_audit: bool) -> PoolStatus:
@@ -78,7 +78,7 @@ def lacks_verifiers(state: CellState) -> bool:
 def are_audits_stalled(state: CellState) -> bool:
     all_audits = [each.assignments[True] for each in state.verification.list_verifiers(True)]
     return bool(all_audits) and all(
-        audits.assigned_at_ms and audits.last_progress_ms < state.time_ms - _STALL_TIMEOUT_MS
+        audits.assigned_at_ms and audits.last_progress_ms < state.check_time_ms - _STALL_TIMEOUT_MS
         for audits in all_audits
     )
 
@@ -106,8 +106,8 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
     One worker must not suffice, since a payload decides how long and how often it is scored.
     """
     verification = state.verification
-    cutoff_ms = state.time_ms - max(state.scheduling.step_duration_ms, _MIN_BACKLOG_AGE_MS)
-    is_overdue = any(_iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms))
+    cutoff_ms = state.check_time_ms - max(state.scheduling.step_duration_ms, _MIN_BACKLOG_AGE_MS)
+    is_overdue = any(iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms))
     if is_overdue or is_audit:
         return is_overdue
     held = (each.assignments[False].assigned_at_ms for each in verification.verifiers.values())
@@ -120,7 +120,7 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
     )
     worker_ids, limit = set(), min(state.scheduling.online_worker_count // 2, _MAX_DELAYED_WORKERS)
     for times_ms in chain(held, queued):
-        for check in map(verification.rescores.get, _iterate_older_ids(times_ms, cutoff_ms)):
+        for check in map(verification.rescores.get, iterate_older_ids(times_ms, cutoff_ms)):
             # A rescore has a copy only if it is suspected or its sample has ended.
             if check is not None and check.sample is None:
                 worker_ids.add(check.worker_id)
@@ -131,7 +131,9 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
 
 def _find_long_check_cutoff_ms(state: CellState) -> float:
     long_audit_ms = _LONG_AUDIT_TO_LATENCY_RATIO * state.verification.audit_latency_ms
-    return state.time_ms - max(state.scheduling.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms)
+    return state.check_time_ms - max(
+        state.scheduling.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms
+    )
 
 
 def _update_delayed_workers(state: CellState) -> None:
@@ -145,7 +147,7 @@ def _update_delayed_workers(state: CellState) -> None:
     )
     worker_ids = {check.worker_id: None for check in islice(long_checks, _MAX_LONG_CHECKS)}
     for verifier in verification.verifiers.values():
-        long_ids = _iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms)
+        long_ids = iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms)
         for sample_id in islice(long_ids, max(0, _MAX_LONG_CHECKS - len(worker_ids))):
             if (check := verification.audits.get(sample_id)) is not None and not check.is_optional:
                 worker_ids[check.worker_id] = None
@@ -186,5 +188,5 @@ def _list_often_skipped_worker_ids(state: CellState) -> list[int]:
     ]
 
 
-def _iterate_older_ids(times_ms: dict[_Key, int], cutoff_ms: float) -> Iterator[_Key]:
+def iterate_older_ids(times_ms: dict[_Key, int], cutoff_ms: float) -> Iterator[_Key]:
     return takewhile(lambda key: times_ms[key] < cutoff_ms, times_ms)

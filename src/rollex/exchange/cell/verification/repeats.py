@@ -40,7 +40,9 @@ def start_repeats(
         sample = find_unsealed_sample(state, sample_id)
         # A later verdict of the same report may have reopened it.
         if sample is not None and sample_id not in verification.get_checks(is_audit):
-            first_vote = vote if isinstance(vote, Vote) else create_vote(host, vote, state.time_ms)
+            first_vote = (
+                vote if isinstance(vote, Vote) else create_vote(host, vote, state.check_time_ms)
+            )
             repeat = verification.get_checks(is_audit)[sample_id] = Check(
                 check.worker_id,
                 state.time_ms,

@@ -133,6 +133,8 @@ class Verifier(Struct):
     # Indexed by `is_audit`.
     assignments: list[Assignments] = field(default_factory=lambda: [Assignments(), Assignments()])
     pools: tuple[bool, bool] = (True, True)
+    # Extends its timeouts while the ledger is slow to answer it.
+    grace_ms: int = 0
 
 
 class RejectionDebt(Struct, frozen=True, array_like=True, gc=False):
@@ -202,6 +204,8 @@ class VerificationState(Struct):
     audits_blocked_at_ms: dict[int, int] = {}
     # By worker ID.
     rejection_debts: dict[int, RejectionDebt] = {}
+    # The sum of `Tick.paused_ms`. See `CellState.check_time_ms`.
+    paused_ms: int = 0
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores

@@ -1,6 +1,6 @@
 """Takes checks back from verifiers that make no progress, or that have exited."""
 
-from itertools import islice, takewhile
+from itertools import islice
 
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.audits import start_requested_audit
@@ -11,6 +11,7 @@ from rollex.exchange.cell.verification.decisions import (
     decide_check,
     list_voted_hosts,
 )
+from rollex.exchange.cell.verification.delays import iterate_older_ids
 from rollex.exchange.cell.verification.outcomes import end_undecided_check, find_unsealed_sample
 from rollex.exchange.cell.verification.state import Check, Verifier, VerifierExit, Vote
 from rollex.protocol.commands import Outcome
@@ -28,18 +29,18 @@ def expire_assignments(state: CellState, limit: int) -> bool:
 
     The holder of an expired lease keeps the check too, so a slow one still finishes.
     """
-    verification, cutoff_ms = state.verification, state.time_ms - CHECK_LEASE_MS
+    verification, time_ms = state.verification, state.check_time_ms
     for verifier_id, verifier in list(verification.verifiers.items()):
         if limit <= 0:
             break
-        if state.time_ms - verifier.last_seen_ms > _VERIFIER_TIMEOUT_MS:
+        if time_ms - verifier.last_seen_ms > _VERIFIER_TIMEOUT_MS + verifier.grace_ms:
             limit -= sum(len(each.assigned_at_ms) for each in verifier.assignments)
             remove_verifier(state, verifier_id, has_crashed=True)
             continue
+        cutoff_ms = time_ms - CHECK_LEASE_MS - verifier.grace_ms
         for is_audit in (False, True):
             times_ms = verifier.assignments[is_audit].renewed_at_ms
-            expired = takewhile(lambda item: item[1] < cutoff_ms, times_ms.items())
-            for sample_id, _ in list(islice(expired, limit)):
+            for sample_id in list(islice(iterate_older_ids(times_ms, cutoff_ms), limit)):
                 limit -= 1
                 del times_ms[sample_id]
                 if (check := verification.get_checks(is_audit).get(sample_id)) is not None:
@@ -75,7 +76,7 @@ def _record_exit(state: CellState, verifier_id: int, verifier: Verifier, check: 
         for each in check.exits
     ):
         return False
-    check.exits += (VerifierExit(verifier.host, verifier_id, state.time_ms),)
+    check.exits += (VerifierExit(verifier.host, verifier_id, state.check_time_ms),)
     return True
 
 

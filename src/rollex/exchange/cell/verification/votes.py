@@ -67,7 +67,7 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     # A verifier that has timed out holds no check, but its votes still count.
     own_assignments = [Assignments(), Assignments()]
     if (verifier := verification.verifiers.get(command.verifier_id)) and verifier.host == host:
-        verifier.last_seen_ms, own_assignments = state.time_ms, verifier.assignments
+        verifier.last_seen_ms, own_assignments = state.check_time_ms, verifier.assignments
     verdicts, voter = command.verdicts, verification.voters[host]
     if not (voter.can_vote(False) and voter.can_vote(True)):
         # The quorum of the other kind does not count this host, so its one vote could decide.
@@ -169,7 +169,7 @@ def _apply_audits(
         sample_id = verdict.sample_id
         if (check := checks.get(sample_id)) is not None and verdict.outcome is _PASS:
             if check.kind < _SPARE and (assigned_at_ms := times_ms[sample_id]) is not None:
-                record_audit_latency(state, state.time_ms - assigned_at_ms)
+                record_audit_latency(state, state.check_time_ms - assigned_at_ms)
             if may_confirm and not (check.votes or check.is_suspected):
                 workers.append(outcomes.pass_audit(state, sample_id, check))
                 passed.append((sample_id, check, verdict))
@@ -194,7 +194,7 @@ def _end_assignments(
             counted.append(verdict)
     assignments.is_failing = verdicts[-1].outcome is _ERROR
     if any(verdict.outcome is not _ERROR for verdict in verdicts):
-        assignments.last_progress_ms = state.time_ms
+        assignments.last_progress_ms = state.check_time_ms
     return counted
 
 
@@ -219,7 +219,7 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
     elif verdict.outcome is _ERROR and not (is_audit or check.is_optional):
         increment_count(state.totals.score_status_counts, "error")
     if command.host not in list_voted_hosts(check.votes):
-        vote = create_vote(command.host, verdict, state.time_ms)
+        vote = create_vote(command.host, verdict, state.check_time_ms)
         if check.votes and not _is_routine_vote(state, sample_id, check, vote):
             check.votes = expire_votes(check.votes, vote)
         # One provisional error of each host suffices to send the retry to another.
