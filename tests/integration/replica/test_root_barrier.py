@@ -6,10 +6,11 @@ import pytest
 
 from rollex.ledger.replica.reconciler import run_reconciler
 from rollex.ledger.replica.root_barrier import RootBarrier
-from rollex.protocol.commands import EndRun
+from rollex.protocol.commands import EndRun, TakeChecks
 from rollex.protocol.queries import GetPosition, GetStatus, ReadSamples
 from tests.support.exchange import Harness
 from tests.support.replicas import TIMEOUT_S, Ledger
+from tests.support.scenario import poll_until
 from tests.support.stores import NODE_INDEXES
 from tests.support.volunteers import MemoryLedger
 
@@ -68,3 +69,17 @@ async def test_cut_off_cell_pauses_ledger_time_and_ends_the_run_before_it_answer
     for link in cell.links:
         link.has_quorum.set()
     assert (await reading).run_id == b""
+
+
+async def test_verifier_times_out_while_ledger_time_is_paused(cell):
+    for link in cell.links:
+        link.has_quorum.clear()
+    for index in NODE_INDEXES:
+        await cell.wait_for_status(index, lambda status: status.is_root_silent)
+    await cell.client.submit(TakeChecks("host", 1, 0, 1, 1, 1), timeout_s=TIMEOUT_S)
+
+    async def has_timed_out():
+        status = await cell.client.query(GetStatus())
+        return status.voters and not status.verifier_count
+
+    await poll_until(has_timed_out, TIMEOUT_S)
