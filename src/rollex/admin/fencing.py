@@ -34,6 +34,7 @@ class _FencingLedgerClient(LedgerClient):
     def __init__(self, config: Config, cell_index: int, unfenced_indexes: set[int]) -> None:
         own = config.select_cell(cell_index)
         super().__init__(own.get_own_cell().replica_addresses, load_security(own))
+        self.waits_during_overload = True
         self._config = config
         self._cell_index = cell_index
         self._unfenced_indexes = unfenced_indexes
@@ -63,6 +64,7 @@ class _FencingLedgerClient(LedgerClient):
     async def _fence_cell(self, cell_index: int) -> None:
         # A new client, since a client belongs to the first run that it sees.
         ledger = create_ledger_client(self._config.select_cell(cell_index))
+        ledger.waits_during_overload = True
         try:
             await ledger.submit(FenceCommands(), timeout_s=_FENCE_TIMEOUT_S)
         except RollexError as error:

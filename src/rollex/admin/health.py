@@ -9,7 +9,7 @@ from cryptography import x509
 from rollex.cluster.config.credentials import Credential, load_client_context
 from rollex.cluster.config.schema import LOOPBACK_HOST, Config, load_config
 from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME
-from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, load_admin_token
+from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, load_monitoring_token
 from rollex.protocol.errors import RollexError
 from rollex.transport.addresses import format_address
 from rollex.transport.listeners import WILDCARD_HOSTS
@@ -44,7 +44,7 @@ async def find_health_problem(config: Config, host: str | None, port: int) -> st
     if host is None:
         host = LOOPBACK_HOST if config.listen_host in WILDCARD_HOSTS else config.listen_host
     url = f"{'https' if config.tls else 'http'}://{format_address(host, port)}/health"
-    headers = {"Authorization": f"Bearer {load_admin_token(config)}"}
+    headers = {"Authorization": f"Bearer {load_monitoring_token(config)}"}
     timeout = aiohttp.ClientTimeout(total=2 * HEALTH_TIMEOUT_S)
     try:
         async with (

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import statistics
+import time
 from collections.abc import Iterator
 from functools import partial
+from typing import TypeVar
 
 from msgspec import Struct, structs
 
@@ -13,6 +15,7 @@ from rollex.admin.reward_signal import explain_missing_signal
 from rollex.admin.stalls import explain_stall
 from rollex.admin.voters import describe_missing_pool, describe_tolerance, list_voter_problems
 from rollex.cluster.clients import Clients
+from rollex.ledger.client.overload import MAX_OVERLOAD_WAIT_S
 from rollex.ledger.client.replica_protocol import RECOVERY_REASONS, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, RECENT_SUSPENSION_MS
@@ -25,9 +28,12 @@ from rollex.protocol.queries import (
     ListCellsAhead,
     ListSilentCells,
     ListUnreachableCells,
+    Query,
     RunView,
     Status,
 )
+
+R = TypeVar("R")
 
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
@@ -43,6 +49,8 @@ class CellStatus(Struct):
     weight_shortfall_mbit_s: float = 0.0
     run_id: str | None = None
     is_abandoned: bool = False
+    # The time that a query took, if it exceeded `QUORUM_TIMEOUT_S` because of a backlog.
+    overload_latency_s: float | None = None
 
     @property
     def quorum_problem(self) -> str | None:
@@ -55,6 +63,8 @@ class CellStatus(Struct):
             reasons = {node.waiting_reason for node in self.nodes if node}
             if reason := next((each for each in RECOVERY_REASONS if each in reasons), None):
                 return reason
+            if self.overload_latency_s is not None:
+                return f"the ledger is overloaded, and gave no answer in {MAX_OVERLOAD_WAIT_S:g} s"
             return "fewer than two ledger replicas form a quorum"
         if _lacks_majority(self.nodes):
             return "fewer than two ledger replicas answer"
@@ -149,6 +159,15 @@ class ClusterStatus(Struct):
             or None
         )
 
+    @property
+    def overload_problem(self) -> str | None:
+        problems = (
+            self._name_cell(index, f"the ledger is overloaded, and answers after {latency_s:.0f} s")
+            for index, cell in enumerate(self.cells)
+            if cell.run is not None and (latency_s := cell.overload_latency_s) is not None
+        )
+        return "; ".join(problems) or None
+
     def list_voter_problems(self) -> list[str]:
         runs = self.runs_by_cell.items()
         return [self._name_cell(i, text) for i, run in runs for text in list_voter_problems(run)]
@@ -168,6 +187,7 @@ class ClusterStatus(Struct):
             "stall_cause": self.stall_cause,
             "no_signal_cause": self.no_signal_cause,
             "redundancy_problem": self.redundancy_problem,
+            "overload_problem": self.overload_problem,
             "fault_tolerance": self.fault_tolerance,
             "voter_problems": self.list_voter_problems(),
             **({} if (run := self.run) is None else structs.asdict(run) | shortfall),
@@ -242,19 +262,29 @@ async def get_cluster_status(clients: Clients) -> ClusterStatus:
 
 
 async def get_cell_status(ledger: LedgerClient) -> CellStatus:
+    latencies_s: list[float] = []
+
+    async def query_ledger(query: Query[R]) -> R:
+        started_at = time.monotonic()
+        try:
+            return await ledger.query(query, timeout_s=QUORUM_TIMEOUT_S)
+        finally:
+            latencies_s.append(time.monotonic() - started_at)
+
     async def get_run_status() -> tuple[Status | None, RunView | None]:
         try:
-            status = await ledger.query(GetStatus(), timeout_s=QUORUM_TIMEOUT_S)
-            view = await ledger.query(GetRun(), timeout_s=QUORUM_TIMEOUT_S)
+            return await query_ledger(GetStatus()), await query_ledger(GetRun())
         except (RefusedError, UnavailableError):
             return None, None
-        return status, view
 
     (run, view), nodes = await asyncio.gather(get_run_status(), ledger.get_node_statuses())
     # The query waits longer than the nodes' statuses do, so an outage may have ended in between.
     if run is not None and _lacks_majority(nodes):
         nodes = await ledger.get_node_statuses()
     cell = CellStatus(run, nodes, _describe_refusals(ledger))
+    # Only a client that waits during an overload outlasts the timeout.
+    if max(latencies_s) > QUORUM_TIMEOUT_S and (run or max(latencies_s) >= MAX_OVERLOAD_WAIT_S):
+        cell.overload_latency_s = max(latencies_s)
     if run is not None and view is not None:
         cell.weight_shortfall_mbit_s = compute_shortfall_mbit_s(view.manifest, run.version_spread)
         cell.run_id = view.manifest.run_id.hex()

@@ -52,6 +52,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
         print_fields(
             {
                 "quorum": status.has_quorum,
+                **({"load": status.overload_problem} if status.overload_problem else {}),
                 "training": _describe_training(status),
                 "learner error": _describe_learner_error(status),
                 "weight shortfall": f"{status.weight_shortfall_mbit_s:,.0f} Mbit/s",
@@ -74,9 +75,10 @@ def check_health(
     """Ask each process of a role whether it can do its job, and say why training has stopped.
 
     Exits with 1 if a process is unhealthy or, for the learner or no role, if training has stopped.
-    With no role, it also exits with 1 if a ledger node is down or lacks blobs, if the rewards carry
-    no signal, if one of several cells supplies no samples, if no verifier runs rescores or audits,
-    or if verifier hosts disagree or checks wait for one that is offline.
+    With no role, it also exits with 1 if a ledger node is down or lacks blobs, if the ledger is
+    overloaded, if the rewards carry no signal, if one of several cells supplies no samples, if no
+    verifier runs rescores or audits, or if verifier hosts disagree or checks wait for one that is
+    offline.
     """
     from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.admin.status import get_cluster_status
@@ -97,6 +99,8 @@ def check_health(
             fields["learner error"] = error
         if role is None:
             problems["signal"] = status.no_signal_cause
+            if problem := status.overload_problem:
+                fields["load"] = problems["load"] = problem
             if problem := status.redundancy_problem:
                 fields["redundancy"] = problems["redundancy"] = problem
             for index, problem in status.find_cell_problems().items():

@@ -32,7 +32,9 @@ class Clients(CellClients):
 
 
 def create_ledger_client(config: Config, role: Role | None = None) -> LedgerClient:
-    return LedgerClient(config.get_own_cell().replica_addresses, load_security(config, role))
+    client = LedgerClient(config.get_own_cell().replica_addresses, load_security(config, role))
+    client.waits_during_overload = role is Role.DASHBOARD
+    return client
 
 
 def create_blob_client(config: Config, role: Role | None = None) -> BlobClient:

@@ -32,6 +32,7 @@ from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.cluster.upgrades import check_directory_is_prepared
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.overload import watch_overload
 from rollex.ledger.client.replica_protocol import WITNESS_ROLES
 from rollex.ledger.client.witness import Witness
 from rollex.protocol.blobs import compute_digest
@@ -65,7 +66,22 @@ _WITNESS_WAIT_MS = 1000
 
 
 async def check_quorum(clients: CellClients) -> None:
-    await clients.ledger.query(ReadSamples([]), timeout_s=HEALTH_TIMEOUT_S)
+    """An overloaded ledger has one, and a load balancer must not remove every gateway for it."""
+    overload = asyncio.Event()
+    tasks = [
+        query := asyncio.create_task(
+            clients.ledger.query(ReadSamples([]), timeout_s=HEALTH_TIMEOUT_S)
+        ),
+        asyncio.create_task(overload.wait()),
+        asyncio.create_task(watch_overload(clients.ledger.get_leader_status, overload.set)),
+    ]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        if query.done() or not overload.is_set():
+            await query
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 async def log_missing_quorum(clients: CellClients) -> None:

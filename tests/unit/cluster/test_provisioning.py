@@ -1,11 +1,14 @@
 import contextlib
+import itertools
 import shutil
 import ssl
 import stat
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
+from rollex.cluster import monitoring
 from rollex.cluster.config.credentials import (
     load_public_context,
     load_security,
@@ -308,3 +311,24 @@ def test_two_ports_of_a_host_are_not_two_machines(tmp_path):
     addresses["ledger.replica_addresses"][2] = "a:7600"
     with pytest.raises(ConfigError, match="one host is listed twice"):
         create_distributed_cluster(tmp_path / "second", Topology(HOSTS), addresses)
+
+
+def test_token_of_a_gateway_opens_admin_ports_but_not_the_dashboard(tmp_path):
+    def create_request(token):
+        return make_mocked_request("GET", "/", {"Authorization": f"Bearer {token}"})
+
+    operator = create_distributed_cluster(tmp_path, Topology(HOSTS | {Role.DASHBOARD: ["d"]}), {})
+    configs = [operator, *(load_config(tmp_path / "hosts" / host) for host in ("d", "a", "front"))]
+    *_, gateway_token = tokens = list(map(monitoring.load_admin_token, configs))
+    assert [monitoring.is_authorized(create_request(t), tokens[1]) for t in tokens] == [1, 1, 1, 0]
+    assert set(map(monitoring.load_monitoring_token, configs)) == {gateway_token}
+    for own, presented in itertools.product(tokens, [*tokens, "00" * 32, "x", ""]):
+        is_accepted = monitoring.is_monitoring_authorized(create_request(presented), own)
+        assert is_accepted == (presented in tokens)
+
+
+def test_relay_without_tls_must_be_allowed(tmp_path):
+    relay = {"url": "http://relay.example:7490", "egress_mbit_s": 1}
+    with pytest.raises(ConfigError, match="in clear"):
+        create_local_cluster(tmp_path, {"gateway.relays": [relay]})
+    create_local_cluster(tmp_path, {"gateway.relays": [relay | {"allow_plain_http": True}]})

@@ -1,5 +1,7 @@
 """Which hosts get a voter's credential, and which voters each one reports to the ledger."""
 
+import hmac
+
 import msgspec
 import pytest
 
@@ -108,3 +110,14 @@ async def test_ledger_host_without_the_role_cannot_vote(tmp_path):
     for host in "ac":
         with pytest.raises(ConfigError, match="no verifier or was retired"):
             load_voter(load_config(tmp_path / "hosts" / host))
+
+
+async def test_verifier_can_go_back_to_release_0_6_until_the_retirement(tmp_path):
+    await run_rollex("init", tmp_path, *FLAGS, "--verifier=v", "--no-standbys")
+    cluster_secret = bytes.fromhex((tmp_path / "credentials/cluster-secret").read_text())
+    shared_secret = hmac.digest(cluster_secret, b"role/verifier", "sha256")
+    (tmp_path / "hosts/v/credentials/verifier-secret").write_text(shared_secret.hex())
+    rotate_credentials(tmp_path / "rollex.toml", None)
+    assert shared_secret in list_secrets(tmp_path, "v")
+    retire_credentials(tmp_path / "rollex.toml")
+    assert shared_secret not in list_secrets(tmp_path, "v")

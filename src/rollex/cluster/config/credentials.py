@@ -38,7 +38,8 @@ class Credential(StrEnum):
     VOTER = "voter.json"
     LEARNER_SECRET = "learner-secret"
     DASHBOARD_SECRET = "dashboard-secret"
-    # Admits Prometheus and the operator's browser, and gives no access to the ledger.
+    # Admits Prometheus and the operator's browser, and gives no access to the ledger. A host that
+    # may not read the dashboard has the result of `derive_monitoring_token` in this file.
     ADMIN_TOKEN = "admin-token"
     # Signs run descriptions and manifests.
     MANIFEST_KEY = "manifest-key.json"
@@ -102,6 +103,11 @@ def derive_role_secrets(cluster_secrets: list[bytes], role: Role, host: str = ""
     """A verifier's secrets are valid only with its `host`, so it cannot vote as another."""
     name = f"role/{role}/{host}" if role is Role.VERIFIER else f"role/{role}"
     return [hmac.digest(secret, name.encode(), "sha256") for secret in cluster_secrets]
+
+
+def derive_monitoring_token(admin_token: bytes) -> bytes:
+    """The result opens admin ports, but not the dashboard."""
+    return hmac.digest(admin_token, b"monitoring", "sha256")
 
 
 def read_voter(directory: Path) -> Voter | None:

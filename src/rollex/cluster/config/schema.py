@@ -95,9 +95,16 @@ def _parse_url(key: str, url: str) -> tuple[str, str]:
 class RelayConfig(_Table, frozen=True):
     url: str
     egress_mbit_s: _Rate
+    # Off loopback, HTTP shows the weights and the workers' download tokens to the network.
+    allow_plain_http: bool = False
 
     def __post_init__(self) -> None:
-        _parse_url("url", self.url)
+        scheme, host = _parse_url("url", self.url)
+        if scheme == "http" and not (self.allow_plain_http or is_loopback(host)):
+            raise ValueError(
+                f"url {self.url!r} would send weights and download tokens in clear; use https, or "
+                "set allow_plain_http = true for this relay"
+            )
 
 
 class GatewayConfig(_Table, frozen=True):

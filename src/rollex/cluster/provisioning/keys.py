@@ -1,5 +1,6 @@
 """Creates a cluster's secrets and keys, and gives a host those of its roles."""
 
+import hmac
 import secrets
 import time
 from collections.abc import Collection
@@ -14,6 +15,7 @@ from rollex.cluster.config.credentials import (
     ROLE_SECRETS,
     Credential,
     ManifestKey,
+    derive_monitoring_token,
     derive_role_secrets,
     read_credential,
     read_manifest_key,
@@ -41,7 +43,7 @@ FINISH_ADVICE = (
     "copy the current credentials to every host. Only once all have them, run `rollex credentials "
     "retire`, which locks out any host that does not"
 )
-_COMMON_CREDENTIALS = (Credential.CLUSTER_ID, Credential.ADMIN_TOKEN)
+_COMMON_CREDENTIALS = (Credential.CLUSTER_ID,)
 _LEDGER_CREDENTIALS = (Credential.CLUSTER_SECRET, Credential.MANIFEST_KEY)
 
 
@@ -76,10 +78,16 @@ def write_host_keys(directory: Path, output_directory: Path, roles: Collection[R
         source = directory / PREPARED_DIRECTORY_NAME if is_prepared else directory
         write_credential(output_directory, credential, read_credential(source, credential))
     write_authorities(output_directory, directory)
+    token = read_secrets(directory, Credential.ADMIN_TOKEN)[0]
+    if {Role.LEDGER, Role.DASHBOARD}.isdisjoint(roles):
+        token = derive_monitoring_token(token)
+    write_secrets(output_directory, Credential.ADMIN_TOKEN, [token])
     cluster_secrets = read_secrets(directory, Credential.CLUSTER_SECRET)
     for role in ROLE_SECRETS.keys() & roles:
         role_secrets = derive_role_secrets(cluster_secrets, role, output_directory.parent.name)
-        write_secrets(output_directory, ROLE_SECRETS[role], role_secrets)
+        if role is Role.VERIFIER:
+            role_secrets += _list_shared_verifier_secrets(cluster_secrets, output_directory)
+        write_secrets(output_directory, ROLE_SECRETS[role], role_secrets[:MAX_SECRET_COUNT])
     for credential in {Credential.SIGNING_KEY, *_LEDGER_CREDENTIALS}.difference(copied):
         delete_file(output_directory / credential)
 
@@ -126,6 +134,15 @@ def sign_succession(directory: Path, output_directory: Path, root: TrustRoot) ->
 
 def read_operator_key(directory: Path) -> SigningKey:
     return SigningKey(read_secrets(directory, Credential.SIGNING_KEY)[0])
+
+
+def _list_shared_verifier_secrets(cluster_secrets: list[bytes], directory: Path) -> list[bytes]:
+    """Return those of 0.6 that the host has and that are not retired, with which it can go back."""
+    if not has_entry(directory / Credential.VERIFIER_SECRET):
+        return []
+    lines = read_credential(directory, Credential.VERIFIER_SECRET).split()
+    shared_secrets = (hmac.digest(each, b"role/verifier", "sha256") for each in cluster_secrets)
+    return [secret for secret in shared_secrets if secret.hex().encode() in lines]
 
 
 def _read_delegation(directory: Path) -> tuple[Delegation, tuple[SignedDocument, ...]]:

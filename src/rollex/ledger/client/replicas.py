@@ -13,6 +13,7 @@ import msgspec
 
 from rollex.consensus.log import GENERATION_SIZE
 from rollex.ledger.client.origins import CallSequencer
+from rollex.ledger.client.overload import MAX_OVERLOAD_WAIT_S, watch_overload
 from rollex.ledger.client.replica_protocol import (
     DEADLINE_FLAG,
     DONE,
@@ -87,6 +88,9 @@ class LedgerClient:
         # Set by a process that keeps data of the run, which a forced recovery may have lost.
         # Every call after such a recovery then raises `RefusedError`.
         self.checks_recovery_epoch = False
+        # Set by a caller that has no better use for the time. While the leader works through a
+        # backlog, `timeout_s` then starts anew, for up to `MAX_OVERLOAD_WAIT_S`.
+        self.waits_during_overload = False
 
     async def submit(
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
@@ -95,8 +99,8 @@ class LedgerClient:
         sequencer, wait_until = self._sequencer, time.monotonic() + wait_s
         # The next command may not reach this cell, and then cannot cancel a late copy.
         has_deadline = command.is_conditional or isinstance(command, DrainChecks)
-        deadline = time.monotonic() + timeout_s if timeout_s and has_deadline else None
-        async with self._limit_duration(command, timeout_s):
+        async with self._limit_duration(command, timeout_s) as timeout:
+            deadline = timeout if timeout_s and has_deadline else None
             while True:
                 if sequencer.needs_position(command):
                     await self.query(GetPosition())
@@ -128,6 +132,13 @@ class LedgerClient:
         Otherwise a node that refuses it, or does not answer within a second, gives None.
         """
         return await self._call_every_node(Method.GET_NODE_STATUS)
+
+    async def get_leader_status(self) -> NodeStatus | None:
+        """Ask the node that this client takes for the leader, if there is one."""
+        with contextlib.suppress(RefusedError):
+            if leader := self._leader or self._last_leader:
+                return await self._request_status(leader, Method.GET_NODE_STATUS)
+        return None
 
     def get_refusals(self) -> dict[int, RefusedError]:
         """Return, by node index, why the latest handshake with a node was refused."""
@@ -170,10 +181,13 @@ class LedgerClient:
     @contextlib.asynccontextmanager
     async def _limit_duration(
         self, request: object, timeout_s: float | None
-    ) -> AsyncIterator[None]:
+    ) -> AsyncIterator[asyncio.Timeout]:
+        watcher = None
         try:
-            async with asyncio.timeout(timeout_s):
-                yield
+            async with asyncio.timeout(timeout_s) as timeout:
+                if timeout_s and self.waits_during_overload:
+                    watcher = asyncio.create_task(self._extend_timeout(timeout, timeout_s))
+                yield timeout
         except TimeoutError:
             conditions = "; ".join(map(": ".join, self._node_conditions.items()))
             outcome = ""
@@ -183,6 +197,19 @@ class LedgerClient:
                 f"the ledger did not answer {type(request).__name__} within {timeout_s:g} s "
                 f"({conditions}){outcome}"
             ) from None
+        finally:
+            if watcher is not None:
+                watcher.cancel()
+
+    async def _extend_timeout(self, timeout: asyncio.Timeout, timeout_s: float) -> None:
+        loop = asyncio.get_running_loop()
+        last_deadline = loop.time() + max(timeout_s, MAX_OVERLOAD_WAIT_S)
+
+        def restart_timeout() -> None:
+            if not timeout.expired():
+                timeout.reschedule(min(loop.time() + timeout_s, last_deadline))
+
+        await watch_overload(self.get_leader_status, restart_timeout)
 
     async def _call(
         self,
@@ -190,7 +217,7 @@ class LedgerClient:
         request: Command[R] | Query[R],
         message: object,
         wait_until: float,
-        deadline: float | None = None,
+        deadline: asyncio.Timeout | None = None,
     ) -> R:
         body = msgspec.msgpack.encode(message)
         backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
@@ -201,6 +228,9 @@ class LedgerClient:
             flags = FINAL_FLAG if remaining_ms <= MAX_WAIT_MS else 0
             header = self._build_header(leader, wait_ms, flags, deadline)
             send = functools.partial(leader.start_call, method, header, body)
+            if deadline is not None and self.waits_during_overload:
+                # A copy with the first deadline would be refused, which abandons the queued one.
+                send = functools.partial(self._start_call, leader, wait_ms, flags, deadline, body)
             try:
                 reply = await self._resend_until_reply(leader, send, type(request), wait_ms / 1000)
             except UnavailableError:
@@ -218,8 +248,14 @@ class LedgerClient:
             if outcome != NOT_READY:
                 await backoff.sleep()
 
+    def _start_call(
+        self, leader: RpcClient, wait_ms: int, flags: int, deadline: asyncio.Timeout, body: bytes
+    ) -> asyncio.Future[memoryview]:
+        header = self._build_header(leader, wait_ms, flags, deadline)
+        return leader.start_call(Method.SUBMIT, header, body)
+
     def _build_header(
-        self, leader: RpcClient, wait_ms: int, flags: int, deadline: float | None
+        self, leader: RpcClient, wait_ms: int, flags: int, deadline: asyncio.Timeout | None
     ) -> bytes:
         if deadline is None and not self.checks_recovery_epoch:
             return REQUEST_HEADER.pack(wait_ms, flags)
@@ -234,7 +270,9 @@ class LedgerClient:
                 "versions that this process has seen; start this process again",
             )
         # The leader accepts the request only in this term, and therefore in this epoch.
-        deadline_s = (deadline or math.inf) - received_at + status.uptime_s
+        expires_at = deadline.when() if deadline else None
+        remaining_s = (expires_at or math.inf) - asyncio.get_running_loop().time()
+        deadline_s = status.uptime_s + time.monotonic() - received_at + remaining_s
         header = REQUEST_HEADER.pack(wait_ms, flags | DEADLINE_FLAG)
         return header + REQUEST_DEADLINE.pack(status.term, deadline_s)
 
