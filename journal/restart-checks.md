@@ -16,7 +16,7 @@ Error of a replay, over the published change since the checkpoint. SmolLM2-135M-
 | Without Adam's moments, from version 5 | 2.4 | 1.4 | 0.73 |
 
 A skipped or repeated step gives 1. So the limit is 0.5, and the first differing version is checked, where a wrong state shows best. The latest is checked too, since the ledger may have deleted the others.
-Other dropout masks gave 0.13 with a tiny LoRA model. No GPU was measured.
+Other dropout masks gave 0.13 with a tiny LoRA model. No GPU was measured. That limit alone [refused honest replays](bug-361-honest-replay-refused.md), so it is now higher for some.
 
 One step there changed the weights by 2.3e-6 of their magnitude. `confirm_weights` allows 2.4e-7, four roundings of float32.
 

@@ -552,8 +552,7 @@ class LearnerClient(LoopOwner):
         # A replayed version takes no space, and its checkpoint may be dropped.
         state = await self._versions.order_checkpoint(state, has_disk_limit and base is not None)
         if base is None:
-            allow_inexact = self.settings.allow_inexact_replay
-            await self._versions.replay_version(self.epoch, weights, state, allow_inexact)
+            await self._versions.replay_version(self.epoch, weights, state, self.settings)
             if self._rank.count > 1:
                 await self._finish_step()
             return

@@ -12,32 +12,37 @@ from rollex.weights.parallel import Buffer, map_in_order
 
 # Two machines' exports of the same float32 parameters are closer than this, also after a merge.
 MAX_EXPORT_DISTANCE = 2**-22
-# A skipped or repeated step gives 1, and a model that has lost earlier steps gives more.
-MAX_REPLAY_ERROR_SHARE = 0.5
+# Of a replay's error, over the published change. A skipped or repeated step gives 1.
+_MAX_ROUNDING_SHARE = 0.5
+# Steps in unrelated directions, as with other dropout masks, give up to the root of 2.
+_MAX_NOISE_SHARE, _MAX_LENGTH_RATIO = 1.5, 1.25
+# Steps in opposite directions give 2, and an optimizer that has lost its moments gives more.
+_MAX_CONFIRMED_SHARE = 2.0
 
 _BLOCK_ELEMENT_COUNT = 2**20
 # By the first letter of a safetensors type. Any other type is read as unsigned integers.
 _NUMPY_KINDS = {"F": "f", "C": "f", "I": "i"}
 
 
-def measure_distance(reference: Buffer, other: Buffer) -> float:
+def measure_distance(reference: Buffer, other: Buffer, unit: Buffer | None = None) -> float:
     """Return the mean difference of two safetensors files' elements, relative to `reference`'s.
 
-    The unit is the mean magnitude of the elements of the same type. Unlike a squared difference,
-    an absolute one has the same mean before and after an export has rounded the parameters.
+    The unit is the mean magnitude of the elements of the same type, in `unit` if that is given.
+    Unlike a squared difference, an absolute one keeps its mean when an export rounds parameters.
     """
-    tensors, other_tensors = (
-        {tensor.name: tensor for tensor in list_tensors(buffer)[1:]}
-        for buffer in (reference, other)
-    )
-    if _describe_layout(tensors) != _describe_layout(other_tensors):
+    buffers = [reference, other, *([] if unit is None else [unit])]
+    layouts = [{tensor.name: tensor for tensor in list_tensors(each)[1:]} for each in buffers]
+    tensors = layouts[0]
+    if any(_describe_layout(each) != _describe_layout(tensors) for each in layouts):
         return math.inf
 
     def sum_block(block: tuple[Tensor, int]) -> tuple[int, float, float]:
         tensor, start = block
-        values = _read_block(reference, tensor, start)
-        differences = values - _read_block(other, other_tensors[tensor.name], start)
-        return len(values), np.abs(values).sum(), np.abs(differences).sum()
+        first, second, *units = (
+            _read_block(buffer, layout[tensor.name], start)
+            for buffer, layout in zip(buffers, layouts, strict=True)
+        )
+        return len(first), np.abs(units[0] if units else first).sum(), np.abs(first - second).sum()
 
     blocks = [
         (tensor, start)
@@ -50,6 +55,23 @@ def measure_distance(reference: Buffer, other: Buffer) -> float:
         totals[tensor.dtype] += sums
     distance_sum = sum(count * error / (norm or count) for count, norm, error in totals.values())
     return float(distance_sum / max(1, sum(count for count, _, _ in totals.values())))
+
+
+def is_replay_plausible(
+    error: float, published_change: float, replayed_change: float, is_start_confirmed: bool
+) -> bool:
+    """The arguments are the distances between a replay's start, its result and the published one.
+
+    Adam scales a gradient of noise to a whole step, so an honest error can be as large as a lost
+    step. Such a replay has started from confirmed weights, or has moved as far as the original.
+    """
+    changes = published_change, replayed_change
+    max_share = _MAX_ROUNDING_SHARE
+    if is_start_confirmed:
+        max_share = _MAX_CONFIRMED_SHARE
+    elif max(changes) <= _MAX_LENGTH_RATIO * min(changes):
+        max_share = _MAX_NOISE_SHARE
+    return math.isfinite(error) and error <= max_share * published_change + MAX_EXPORT_DISTANCE
 
 
 def _describe_layout(tensors: dict[str, Tensor]) -> dict[str, Tensor]:

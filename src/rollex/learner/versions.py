@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 from collections.abc import Callable
 from functools import partial
 
@@ -17,7 +16,7 @@ from rollex.learner.deferred_checkpoints import (
     refuse_reused_uri,
     release_checkpoint,
 )
-from rollex.learner.distances import MAX_EXPORT_DISTANCE, MAX_REPLAY_ERROR_SHARE, measure_distance
+from rollex.learner.distances import MAX_EXPORT_DISTANCE, is_replay_plausible, measure_distance
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
@@ -50,6 +49,7 @@ class VersionChain:
         # The last version that the trainer is known to have exactly, and whether a later one that
         # differs has been measured.
         self._last_equal_version, self._has_measured_replay = 0, False
+        self._is_start_confirmed = False
         self.deferred_checkpoint = DeferredCheckpoint(ledger)
 
     @property
@@ -91,6 +91,7 @@ class VersionChain:
         first_version = resumption.checkpoint.version
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
         self._last_equal_version, self._has_measured_replay = first_version, False
+        self._is_start_confirmed = False
 
     async def fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
         if isinstance(checkpoint.location, str):
@@ -119,7 +120,7 @@ class VersionChain:
                     "whole checkpoint, into the model and adapter settings that wrote it",
                 )
             weights = published
-        self._held_weights = weights
+        self._held_weights, self._is_start_confirmed = weights, True
 
     def record_training(self, step: int) -> None:
         """Call before the trainer receives samples of `step`."""
@@ -142,7 +143,7 @@ class VersionChain:
         return state
 
     async def replay_version(
-        self, epoch: int, weights: Weights, state: TrainerState, allow_inexact: bool
+        self, epoch: int, weights: Weights, state: TrainerState, settings: RunSettings
     ) -> None:
         """A checkpoint is committed only if it has its version's published weights."""
         if weights.weights_hash == self._weights_hashes[weights.version]:
@@ -152,10 +153,11 @@ class VersionChain:
                 self._defer_checkpoint(epoch, weights, state)
             elif state.checkpoint is not None:
                 await self._add_checkpoint(epoch, weights, state.checkpoint)
-        elif allow_inexact or weights.version <= self._last_inexact_version:
+        elif settings.allow_inexact_replay or weights.version <= self._last_inexact_version:
             await release_checkpoint(self._ledger, state.checkpoint)
             # A replay of the steps before that version lacks the samples of an abandoned cell.
-            if self._last_equal_version >= self._last_inexact_version:
+            is_complete = self._last_equal_version >= self._last_inexact_version
+            if is_complete and self.latest_version != settings.unchecked_replay_version:
                 await self._check_replay_error(weights)
             logger.warning("%s; the replay goes on", self._describe_mismatch(weights))
         else:
@@ -217,15 +219,15 @@ class VersionChain:
             return
         start = await self.fetch_base_weights(self._last_equal_version)
         error, change = [await _measure_distance(published, each) for each in (weights, start)]
-        if not (
-            math.isfinite(error) and error <= MAX_REPLAY_ERROR_SHARE * change + MAX_EXPORT_DISTANCE
-        ):
+        replayed_change = await _measure_distance(weights, start, published)
+        if not is_replay_plausible(error, change, replayed_change, self._is_start_confirmed):
             raise RefusedError(
                 Reason.CONFLICT,
                 f"the recomputed version {weights.version} differs from the published one by "
                 f"{error:.3g} of its magnitude, and training since version {start.version} changed "
-                f"it by {change:.3g}; run.allow_inexact_replay allows only rounding, so restore "
-                "the whole checkpoint, and the settings that those steps were trained with",
+                f"it by {change:.3g}; run.allow_inexact_replay allows only rounding and noise. "
+                "Restore the whole checkpoint, and the settings of those steps. If the difference "
+                f"is intended, set run.unchecked_replay_version = {self.latest_version}",
             )
         self._held_weights = published if is_latest else start
         self._has_measured_replay = True
@@ -237,8 +239,8 @@ class VersionChain:
         )
 
 
-async def _measure_distance(reference: Weights, other: Weights) -> float:
-    measure = partial(measure_distance, reference.buffer, other.buffer)
+async def _measure_distance(reference: Weights, *others: Weights) -> float:
+    measure = partial(measure_distance, reference.buffer, *(each.buffer for each in others))
     return await run_by_size(len(reference.buffer), measure)
 
 

@@ -87,6 +87,8 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # because that comparison also catches a checkpoint that lacks part of the trainer's state. Set
     # it for a trainer that is not bit-exact, as on GPUs: journal/deferred-checkpoints.md.
     allow_inexact_replay: bool = False
+    # While this is the latest version, an inexact replay may differ by any amount.
+    unchecked_replay_version: int | None = None
 
     @property
     def context_lag_limit(self) -> int:

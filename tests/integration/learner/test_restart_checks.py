@@ -145,6 +145,33 @@ async def test_inexact_replay_that_diverges_after_its_first_step_is_refused():
         await publish_values(harness, [11.001, 11, 11])
 
 
+@pytest.mark.parametrize(
+    ("step_length", "is_confirmed", "unchecked_version", "is_accepted"),
+    [
+        (1, False, None, True),
+        (0, False, None, False),
+        (0, True, None, True),
+        (3, True, None, False),
+        (3, False, 1, False),
+        (3, False, 2, True),
+    ],
+)
+async def test_inexact_replay_may_take_a_step_of_noise(
+    step_length, is_confirmed, unchecked_version, is_accepted
+):
+    """Half of the step's signs differ, as when Adam scales a gradient that is only rounding."""
+    settings = {"allow_inexact_replay": True, "unchecked_replay_version": unchecked_version}
+    harness = await create_harness(**settings)
+    await publish_values(harness, [100], b"checkpoint")
+    await publish_values(harness, [101])
+    await harness.restart_learner()
+    if is_confirmed:
+        await harness.learner.confirm_weights(build_weights(100))
+    with contextlib.suppress(RefusedError):
+        await publish_values(harness, [100 + step_length * np.tile([1, -1], 32)])
+    assert harness.learner.is_replaying != is_accepted
+
+
 async def test_confirmed_weights_may_differ_only_by_the_rounding_of_an_export():
     harness = await create_harness()
     await publish_values(harness, [1], b"checkpoint")

@@ -169,6 +169,16 @@ def test_padding_changes_no_position(tmp_path, config):
     assert_equal_gradients(gradients, compute_expected_gradients(client, "dapo"))
 
 
+@pytest.mark.parametrize("model_type", ["modernbert-decoder", "llama"])
+def test_loss_has_every_layer_of_the_head(tmp_path, model_type):
+    config = {"model_type": model_type, "pad_token_id": 0, "cls_token_id": 0, "sep_token_id": 0}
+    directory = write_seeded_model(tmp_path / "model", **config)
+    client = FixedSampleClient(directory, create_samples(), "huggingface")
+    gradients, trainer = train_step(client, tmp_path, beta=1)
+    assert_equal_gradients(gradients, compute_expected_gradients(client, "dapo"))
+    assert trainer._is_fused_head_exact == (model_type == "llama")
+
+
 @pytest.mark.parametrize("loss_type", ["dapo", "bnpo", "grpo"])
 def test_padding_rows_scale_no_term_of_the_loss(tmp_path, loss_type):
     experts = {"model_type": "mixtral", "num_local_experts": 4, "num_key_value_heads": 1}

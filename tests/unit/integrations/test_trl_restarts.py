@@ -132,6 +132,13 @@ def test_restart_with_state_outside_the_model(tmp_path, model_type, options):
     check_restart(create_client(tmp_path, model_type), tmp_path, **options)
 
 
+@pytest.mark.parametrize("model_type", ["llama", "gpt_neox", "mixtral", "qwen3_5", "gemma3"])
+def test_restart_with_a_compiled_model(tmp_path, model_type):
+    client = create_client(tmp_path, model_type)
+    with torch.compiler.set_stance("force_eager"):
+        check_restart(client, tmp_path, lambda: {"model": torch.compile(load_model(client))})
+
+
 @pytest.mark.parametrize("checkpoint_version", [0, 2])
 def test_restart_with_a_peft_model_that_has_a_trained_base_parameter(tmp_path, checkpoint_version):
     def create_extras():

@@ -1,7 +1,7 @@
 """`GRPOTrainer` on samples that it has not generated. This module does not use the ledger."""
 
 import math
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 from unittest import mock
 
@@ -15,7 +15,9 @@ from trl.trainer import grpo_trainer
 
 from rollex.integrations.trl.passes import (
     get_random_state,
+    is_fused_head_exact,
     scale_gradient,
+    score_with_logits,
     score_without_left_padding,
     use_evaluation_mode,
     use_temperature,
@@ -151,11 +153,13 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
         **options: Any,
     ) -> tuple[Any, Any, Any]:
         """Score the rows whose indexes are the keys of `temperatures`. The others get 0."""
-        unwrapped = self.accelerator.unwrap_model(model, keep_torch_compile=False)
+        unwrapped = self.ref_model if model is self.ref_model else self.model
         totals: list[Any] = [None, None, None]
         for temperature in sorted(set(temperatures.values())):
             rows = [index for index, value in temperatures.items() if value == temperature]
             score_tokens = partial(super()._get_per_token_logps_and_entropies, model, **options)
+            if not self._is_fused_head_exact:
+                score_tokens = partial(score_with_logits, model, temperature, **options)
             with use_temperature(unwrapped, temperature, self.args):
                 results = score_without_left_padding(
                     score_tokens, input_ids[rows], attention_mask[rows], completion_width
@@ -171,6 +175,10 @@ class OffPolicyGRPOTrainer(GRPOTrainer):  # type: ignore[misc]
             # A pass of DistributedDataParallel communicates, so every rank makes only one.
             model = unwrapped
         return totals[0], totals[1], totals[2]
+
+    @cached_property
+    def _is_fused_head_exact(self) -> bool:
+        return is_fused_head_exact(self.model, self.args)
 
     def _apply_importance_weights(self, inputs: dict[str, Any], log_probabilities: Any) -> None:
         weights = compute_importance_weights(

@@ -11,6 +11,10 @@ from trl.trainer.utils import add_fused_lm_head
 # log-probabilities, their entropies or None, and the router's loss or None.
 ScoreTokens = Callable[[Any, Any, int], tuple[Any, Any, Any]]
 
+_PROBE_TOKEN_COUNT = 8
+# In nats. A model beyond them only takes more memory.
+_16_BIT_TOLERANCE, _32_BIT_TOLERANCE = 0.25, 1e-3
+
 
 def score_without_left_padding(
     score_tokens: ScoreTokens, input_ids: Any, attention_mask: Any, completion_width: int
@@ -40,6 +44,47 @@ def score_without_left_padding(
         select_completions(log_probabilities),
         None if entropies is None else select_completions(entropies),
         router_loss,
+    )
+
+
+def is_fused_head_exact(model: Any, args: Any) -> bool:
+    """TRL's fused head skips any layer between the backbone and the output embedding."""
+    token_ids = torch.arange(1, _PROBE_TOKEN_COUNT + 1, device=args.device)[None]
+    token_ids %= model.get_input_embeddings().weight.size(0)
+    mask = torch.ones_like(token_ids)
+    with torch.no_grad(), use_evaluation_mode(model):
+        fused = model(
+            input_ids=token_ids, attention_mask=mask, labels=token_ids, fused_lm_head=True
+        ).log_probs
+        expected = score_with_logits(model, args.temperature, token_ids, mask, fused.size(1))[0]
+    is_rounded = args.bf16 or any(each.element_size() < 4 for each in model.parameters())
+    tolerance = _16_BIT_TOLERANCE if is_rounded else _32_BIT_TOLERANCE
+    return bool((fused - expected).abs().max() <= tolerance / min(1, args.temperature))
+
+
+def score_with_logits(
+    model: Any,
+    temperature: float,
+    input_ids: Any,
+    attention_mask: Any,
+    token_count: int,
+    compute_entropy: bool = False,
+    compute_aux_loss: bool = False,
+    batch_size: int | None = None,
+    **_: Any,
+) -> tuple[Any, Any, Any]:
+    """A `ScoreTokens` through the model's own head, which holds the logits of a whole pass."""
+    options = {"use_cache": False} | ({"output_router_logits": True} if compute_aux_loss else {})
+    size, results = batch_size or len(input_ids), []
+    for ids, mask in zip(input_ids.split(size), attention_mask.split(size), strict=True):
+        outputs = model(input_ids=ids, attention_mask=mask, **options)
+        rows = (outputs.logits[:, -token_count - 1 : -1].float() / temperature).log_softmax(-1)
+        entropies = -(rows.exp() * rows).sum(-1) if compute_entropy else None
+        results.append((rows.gather(2, ids[:, -token_count:, None])[..., 0], entropies))
+    return (
+        torch.cat([each for each, _ in results]),
+        torch.cat([each for _, each in results]) if compute_entropy else None,
+        outputs.aux_loss if compute_aux_loss else None,
     )
 
 

@@ -13,6 +13,7 @@ import safetensors.torch
 import torch
 from blake3 import blake3
 
+from rollex.policies.huggingface.export import find_pretrained_model
 from rollex.policies.huggingface.network import list_state
 from rollex.protocol.errors import ConfigError
 
@@ -76,11 +77,14 @@ def load_saved_model(model: Any, directory: Path) -> None:
 
     For many architectures those have other names and shapes, which only `from_pretrained` converts.
     """
-    saved, report = type(model).from_pretrained(
+    pretrained = find_pretrained_model(model)
+    saved, report = type(pretrained).from_pretrained(
         directory,
         config=copy.deepcopy(model.config),
         dtype=max((each.dtype for each in model.parameters()), key=lambda dtype: dtype.itemsize),
         attn_implementation="eager",
+        # `Trainer` saves a compiled model's tensors with its wrapper's prefix.
+        key_mapping={r"^_orig_mod\.": ""} if pretrained is not model else None,
         output_loading_info=True,
     )
     if names := sorted({*report["missing_keys"], *report["unexpected_keys"]}):
@@ -88,7 +92,7 @@ def load_saved_model(model: Any, directory: Path) -> None:
             f"the model and checkpoint {directory} differ in tensor {names[0]!r} and "
             f"{len(names) - 1} more"
         )
-    model.load_state_dict(saved.state_dict())
+    pretrained.load_state_dict(saved.state_dict())
 
 
 def identify_model(model: Any) -> bytes:
