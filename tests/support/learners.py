@@ -53,7 +53,7 @@ class LearnerHarness(Harness):
     def deliver_samples(self, leases, rewards=None):
         """Submit and verify a sample for each lease."""
         for lease, reward in zip(leases, rewards or [1.0] * len(leases), strict=True):
-            self.volunteer.reveal(lease)
+            self.volunteer.reveal(lease, claimed_score=reward)
             self.rescore_all(reward)
 
     async def collect_samples(self, *arguments, **options):
