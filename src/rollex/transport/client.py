@@ -120,7 +120,7 @@ class RpcClient:
         parse_address(address)
         self._configured_address = address
         self._security = security
-        self._silence_timeout_s = silence_timeout_s
+        self.silence_timeout_s = silence_timeout_s
         self._max_backlog_bytes = max_backlog_bytes
         self._on_disconnect = on_disconnect
         self._request_ids = itertools.count()
@@ -208,7 +208,7 @@ class RpcClient:
         context = self._security.client_context
         self.address = self._security.resolve_address(self._configured_address)
         try:
-            async with asyncio.timeout(self._silence_timeout_s):
+            async with asyncio.timeout(self.silence_timeout_s):
                 transport, _ = await asyncio.get_running_loop().create_connection(
                     lambda: connection, *parse_address(self.address), ssl=context
                 )
@@ -228,7 +228,7 @@ class RpcClient:
         silent_check_count = 0
         while silent_check_count < CHECKS_PER_SILENCE_TIMEOUT:
             received_bytes = connection.received_bytes
-            await asyncio.sleep(self._silence_timeout_s / CHECKS_PER_SILENCE_TIMEOUT)
+            await asyncio.sleep(self.silence_timeout_s / CHECKS_PER_SILENCE_TIMEOUT)
             if connection.has_retired_secret:
                 return "the connection's secret is retired"
             if self._security.resolve_address(self._configured_address) != self.address:
@@ -239,7 +239,7 @@ class RpcClient:
             silent_check_count += 1
             if connection.is_authenticated:
                 connection.write_frame(FrameKind.PING)
-        return f"silent for {self._silence_timeout_s:g} s"
+        return f"silent for {self.silence_timeout_s:g} s"
 
     def _end_connection(self, connection: _ClientConnection, cause: str) -> None:
         if connection is not self._connection:

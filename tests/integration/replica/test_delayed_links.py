@@ -6,9 +6,16 @@ import dataclasses
 import itertools
 import time
 
+import msgspec
+import pytest
+
+from rollex.ledger.client import node_timeouts, replicas
+from rollex.ledger.client.replica_protocol import DONE, Method, NodeStatus
 from rollex.ledger.replica.server import ReplicaOptions
+from rollex.protocol.queries import ListInvites
+from rollex.transport.server import RpcServer
 from tests.support.slow_link import SlowLink
-from tests.support.stores import NODE_INDEXES
+from tests.support.stores import NODE_INDEXES, SECURITY
 
 
 class DelayedLink(SlowLink):
@@ -62,3 +69,24 @@ async def test_leader_with_a_slow_network_is_replaced(ledger, monkeypatch):
         )
         await ledger.write_invites(10)
         await ledger.check_invites()
+
+
+@pytest.mark.parametrize("round_trip_s", [0.3, 0.7])
+async def test_client_finds_the_leader_over_a_slow_link(monkeypatch, round_trip_s):
+    """The round trips exceed the status timeout and the silence timeout, which are scaled down."""
+    monkeypatch.setattr(node_timeouts, "STATUS_TIMEOUT_S", 0.25)
+    for module in (node_timeouts, replicas):
+        monkeypatch.setattr(module, "SILENCE_TIMEOUT_S", 0.5)
+    status, link = msgspec.msgpack.encode(NodeStatus(0, "leader")), DelayedLink(None)
+    link.delay_s = round_trip_s / 2
+    handlers = {
+        Method.GET_NODE_STATUS: lambda request: request.reply(status),
+        Method.QUERY: lambda request: request.reply(DONE, msgspec.msgpack.encode([])),
+    }
+    async with contextlib.AsyncExitStack() as stack:
+        server = stack.enter_context(contextlib.closing(RpcServer(SECURITY, handlers)))
+        stack.push_async_callback(link.aclose)
+        address = await link.open_proxy(await server.listen("127.0.0.1:0"))
+        client = replicas.LedgerClient([address], SECURITY)
+        stack.push_async_callback(client.close)
+        assert await client.query(ListInvites(), timeout_s=60) == []

@@ -12,6 +12,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from rollex.consensus.log import GENERATION_SIZE
+from rollex.ledger.client.node_timeouts import SILENCE_TIMEOUT_S, STATUS_TIMEOUT_S, NodeTimeouts
 from rollex.ledger.client.origins import CallSequencer
 from rollex.ledger.client.overload import MAX_OVERLOAD_WAIT_S, watch_overload
 from rollex.ledger.client.replica_protocol import (
@@ -47,13 +48,11 @@ LATENCY_SMOOTHING = 0.125
 # One long outage must not slow down the resends that follow it.
 MAX_LATENCY_SAMPLE_S = 1.0
 FILE_TIMEOUT_S = 30.0
-STATUS_TIMEOUT_S = 1.0
 # An attempt on a silent node ends after SILENCE_TIMEOUT_S already.
 TRUST_DISK_TIMEOUT_S = 5.0
 MAX_TRUST_DISK_ATTEMPTS = 15
 # A node that is still starting refuses the connection at once.
 TRUST_DISK_RETRY_INTERVAL_S = 1.0
-SILENCE_TIMEOUT_S = 2.0
 INITIAL_POLL_INTERVAL_S = 0.01
 MAX_POLL_INTERVAL_S = 0.1
 
@@ -76,6 +75,7 @@ class LedgerClient:
             RpcClient(address, security, silence_timeout_s=SILENCE_TIMEOUT_S)
             for address in addresses
         ]
+        self._timeouts = {node: NodeTimeouts(node, security) for node in self._nodes}
         self._sequencer = CallSequencer(secrets.randbits(63))
         self._leader: RpcClient | None = None
         self._last_leader: RpcClient | None = None
@@ -176,6 +176,7 @@ class LedgerClient:
         if self._search is not None:
             self._search.cancel()
         for node in self._nodes:
+            self._timeouts[node].close()
             node.close()
 
     @contextlib.asynccontextmanager
@@ -354,9 +355,11 @@ class LedgerClient:
     ) -> RpcClient | RefusedError:
         """A node that refuses is asked again, since its credentials may be renewed."""
         backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
+        timeouts = self._timeouts[node]
         while True:
+            started_at, timeout_s = time.monotonic(), timeouts.status_timeout_s
             try:
-                status = await self._request_status(node, Method.GET_NODE_STATUS)
+                status = await self._request_status(node, Method.GET_NODE_STATUS, timeout_s)
             except RefusedError as error:
                 self._node_conditions[node.address] = error.detail
                 refusing_nodes.add(node)
@@ -364,6 +367,8 @@ class LedgerClient:
                     return error
             else:
                 refusing_nodes.discard(node)
+                record_result = timeouts.record_reply if status else timeouts.record_failure
+                record_result(time.monotonic() - started_at)
                 if status is not None and status.role == "leader":
                     return node
             await backoff.sleep()

@@ -14,11 +14,11 @@ from rollex.consensus.witnesses import (
     WitnessReport,
     merge_commit_points,
 )
+from rollex.ledger.client.node_timeouts import SILENCE_TIMEOUT_S
 from rollex.ledger.client.replica_protocol import (
     Method,
     WitnessReply,
 )
-from rollex.ledger.client.replicas import SILENCE_TIMEOUT_S
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
 from rollex.storage.atomic_files import write_atomically

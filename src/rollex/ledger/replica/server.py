@@ -20,6 +20,7 @@ from rollex.consensus.config import Config
 from rollex.consensus.leader import Leader
 from rollex.consensus.witnesses import WitnessReport
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
+from rollex.ledger.client.node_timeouts import STATUS_TIMEOUT_S
 from rollex.ledger.client.replica_protocol import (
     DEADLINE_FLAG,
     FINAL_FLAG,
@@ -32,7 +33,6 @@ from rollex.ledger.client.replica_protocol import (
     Method,
     NodeStatus,
 )
-from rollex.ledger.client.replicas import STATUS_TIMEOUT_S
 from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
