@@ -12,10 +12,11 @@ import pytest
 from rollex.ledger.client import node_timeouts, replicas
 from rollex.ledger.client.replica_protocol import DONE, Method, NodeStatus
 from rollex.ledger.replica.server import ReplicaOptions
-from rollex.protocol.queries import ListInvites
+from rollex.protocol.queries import GetStatus, ListInvites
+from rollex.protocol.roles import Role
 from rollex.transport.server import RpcServer
 from tests.support.slow_link import SlowLink
-from tests.support.stores import NODE_INDEXES, SECURITY
+from tests.support.stores import NODE_INDEXES, SECURITY, listen_silently
 
 
 class DelayedLink(SlowLink):
@@ -90,3 +91,14 @@ async def test_client_finds_the_leader_over_a_slow_link(monkeypatch, round_trip_
         client = replicas.LedgerClient([address], SECURITY)
         stack.push_async_callback(client.close)
         assert await client.query(ListInvites(), timeout_s=60) == []
+
+
+async def test_leader_that_a_role_cannot_reach_is_replaced(ledger):
+    leader_index, *_ = await ledger.list_nodes()
+    addresses = [*ledger.addresses]
+    with listen_silently() as addresses[leader_index]:
+        client = replicas.LedgerClient(addresses, dataclasses.replace(SECURITY, role=Role.LEARNER))
+        try:
+            await client.query(GetStatus(), timeout_s=60)
+        finally:
+            await client.close()

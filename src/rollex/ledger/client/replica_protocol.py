@@ -175,6 +175,8 @@ class NodeStatus(Struct, frozen=True):
     is_disk_intact: bool = False
     # False while it answers only status requests, because a read has failed at its start.
     is_log_readable: bool = True
+    # The roles of the servers whose requests have reached this node in the last few seconds.
+    client_roles: list[Role] = []
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""

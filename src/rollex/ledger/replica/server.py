@@ -52,7 +52,10 @@ from rollex.ledger.replica.root_barrier import RootBarrier, needs_root_barrier
 from rollex.ledger.replica.snapshots import Snapshots
 from rollex.ledger.replica.status import describe_role, describe_waiting_reason
 from rollex.ledger.replica.transfers import (
+    CLIENT_SAMPLE_INTERVAL_S,
+    CLIENT_SILENCE_TIMEOUT_S,
     MAX_ROUND_TRIP_S,
+    SERVER_ROLES,
     SPEED_SAMPLE_INTERVAL_S,
     has_slow_links,
 )
@@ -61,7 +64,7 @@ from rollex.protocol.decoding import decode_message
 from rollex.protocol.envelopes import decode_submitted_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetRun, decode_query
-from rollex.protocol.roles import LIMITED_ROLES
+from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.protocol.signing import Signer
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
@@ -236,6 +239,7 @@ class _Replica:
         self._batch_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
         self._logged_condition = ""
+        self._request_times: dict[Role, float] = {}
 
     async def run(self, trusted_indexes: list[int] | None) -> None:
         if trusted_indexes is not None and self._node.recovery is not None:
@@ -275,6 +279,7 @@ class _Replica:
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._run_effects())
                 self._tasks.create_task(self._compare_checksums())
+                self._tasks.create_task(self._compare_client_links())
                 self._tasks.create_task(self._directories.run_checks(self._node))
                 if self._root_barrier is not None:
                     self._tasks.create_task(self._root_barrier.run(self._admit_call))
@@ -293,6 +298,7 @@ class _Replica:
             self._persistence.close()
 
     def _handle_call(self, request: Request, *, is_query: bool) -> None:
+        self._record_request(request)
         if len(request.body) > MAX_REQUEST_BYTES:
             detail = f"request has {len(request.body)} bytes; the limit is {MAX_REQUEST_BYTES}"
             raise RefusedError(Reason.OVERSIZED, detail)
@@ -323,6 +329,13 @@ class _Replica:
         else:
             self._admit_call(call)
 
+    def _record_request(self, request: Request) -> None:
+        self._request_times[request.connection.role] = time.monotonic()
+
+    def _list_client_roles(self) -> list[Role]:
+        cutoff, times = time.monotonic() - CLIENT_SILENCE_TIMEOUT_S, self._request_times
+        return [role for role in SERVER_ROLES if role in times and times[role] > cutoff]
+
     def _admit_call(self, call: Call) -> None:
         self._core.handle_call(call)
         self._has_work.set()
@@ -342,6 +355,7 @@ class _Replica:
             self._node.report_partial_message(peer_index)
 
     def _handle_get_status(self, request: Request) -> None:
+        self._record_request(request)
         request.reply(msgspec.msgpack.encode(self._build_status()))
 
     def _handle_trust_disk(self, request: Request) -> None:
@@ -359,6 +373,7 @@ class _Replica:
         self._handle_get_status(request)
 
     def _handle_witness_report(self, request: Request) -> None:
+        self._record_request(request)
         reply = self._core.handle_witness_report(decode_message(_report_decoder, request.body))
         request.reply(msgspec.msgpack.encode(reply))
 
@@ -398,6 +413,14 @@ class _Replica:
             if self._node.leader is not None and self._build_status().is_root_silent:
                 statuses = await self._peers.list_statuses(STATUS_TIMEOUT_S)
             self._core.transfers.compare_root_links(self._build_status(), statuses)
+
+    async def _compare_client_links(self) -> None:
+        while True:
+            await asyncio.sleep(CLIENT_SAMPLE_INTERVAL_S)
+            statuses = []
+            if self._node.leader and len(self._list_client_roles()) < len(SERVER_ROLES):
+                statuses = await self._peers.list_statuses(STATUS_TIMEOUT_S)
+            self._core.transfers.compare_client_links(self._build_status(), statuses)
 
     async def _compare_checksums(self) -> None:
         while True:
@@ -505,6 +528,7 @@ class _Replica:
             recovery_epoch=log.find_recovery_epoch(),
             lost_blob_count=self._core.lost_blob_count,
             is_disk_intact=state.is_disk_intact and self._directories.is_repair_recorded,
+            client_roles=self._list_client_roles(),
             barrier_state=self._get_barrier_state(),
         )
 

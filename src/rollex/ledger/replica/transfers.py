@@ -1,8 +1,8 @@
 """When a leader transfers leadership, and to which node. It has no I/O and reads no clock.
 
 A leader that is *blocked*, by its disk, its applier or its link to cell 0, transfers at once.
-For one that is only *slow*, a transfer costs a pause, so those back off exponentially
-(journal/slow-leader.md).
+For one that is only *slow*, or that only some clients cannot reach, a transfer costs a pause, so
+those back off exponentially (journal/slow-leader.md).
 """
 
 from collections import Counter
@@ -15,6 +15,7 @@ from rollex.consensus.node import Node
 from rollex.consensus.progress import Progress
 from rollex.consensus.state import State
 from rollex.ledger.client.replica_protocol import NodeStatus
+from rollex.protocol.roles import Role
 
 # The interval from one transfer by a slow leader to the next one by the same node.
 FIRST_BACKOFF_MS = 8000
@@ -35,6 +36,12 @@ SLOW_ROUND_TRIP_S = 0.25
 FAST_ROUND_TRIP_S = SLOW_ROUND_TRIP_S / 2
 SLOW_LINK_TIMEOUT_MS = 2000
 MAX_ROUND_TRIP_S = 30.0
+# A client that looks for the leader asks every node about ten times a second.
+CLIENT_SILENCE_TIMEOUT_S = 2.0
+CLIENT_SAMPLE_INTERVAL_S = 0.5
+# Over twice the timeout, so that one request of a passing command moves no leader.
+MIN_CLIENT_SILENCE_SAMPLES = 10
+SERVER_ROLES = (Role.GATEWAY, Role.VERIFIER, Role.LEARNER)
 
 
 class Transfer(NamedTuple):
@@ -57,7 +64,17 @@ class TransferPolicy:
         self._disk, self._speeds = _DiskMonitor(state), _SpeedMonitor(state.config)
         # By follower, the consecutive samples in which it reached the root and this node did not.
         self._root_scores: dict[int, int] = {}
+        # The same for the samples in which a role reached that follower and not this node.
+        self._client_scores: dict[int, int] = {}
         self._link = _LinkMonitor(state)
+
+    def compare_client_links(self, own: NodeStatus, peers: Sequence[NodeStatus]) -> None:
+        """Call it every `CLIENT_SAMPLE_INTERVAL_S` on a leader."""
+        self._client_scores = {
+            peer.node_index: self._client_scores.get(peer.node_index, 0) + 1
+            for peer in peers
+            if {*peer.client_roles} - {*own.client_roles} and _is_ready_follower(peer, own)
+        }
 
     def compare_peer_links(
         self, own: NodeStatus, peers: Sequence[NodeStatus], duration_s: float
@@ -119,6 +136,9 @@ class TransferPolicy:
         for index, score in self._root_scores.items():
             if score >= MIN_ROOT_SILENCE_SAMPLES:
                 return Transfer(index, "this node cannot reach cell 0", is_blocked=True)
+        for index, score in self._client_scores.items():
+            if score >= MIN_CLIENT_SILENCE_SAMPLES:
+                return Transfer(index, "some servers reach only that node", is_blocked=False)
         if (node_index := self._speeds.faster_index) is not None:
             return Transfer(node_index, "that node applies entries faster", is_blocked=False)
         return self._link.transfer
