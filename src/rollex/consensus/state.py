@@ -67,6 +67,13 @@ class State:
         return max(self.commit_index, self._loaded_commit_index)
 
     @property
+    def apply_lag_ms(self) -> int:
+        """The ledger time between the last applied entry and the last committed one."""
+        if self.applied_time_ms is None:
+            return 0
+        return max(0, self.log.get_entry(self.commit_index).time_ms - self.applied_time_ms)
+
+    @property
     def is_disk_intact(self) -> bool:
         """Whether it has no known loss, also after a crash."""
         return not (self.has_lost_data or self._is_loss_durable or self._has_lost_blobs)

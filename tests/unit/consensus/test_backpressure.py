@@ -9,6 +9,7 @@ from rollex.consensus.log import Entry, Position, Snapshot
 from rollex.consensus.messages import Append, SnapshotChunk
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.jobs import JobQueue
+from rollex.ledger.replica.status import describe_waiting_reason
 from tests.unit.consensus.test_scenarios import Nodes
 
 CONFIG = Config(0, max_unapplied_bytes=10_000)
@@ -67,3 +68,10 @@ def test_ledger_time_stops_while_the_leader_applies_nothing():
     for job in jobs.take_jobs({}):
         jobs.handle_report(Mock(results=[None] * len(job.entries), apply_time_s=0))
     assert commit_for(2000) > 6000
+
+
+def test_follower_that_lags_has_a_waiting_reason():
+    core = create_follower()
+    entries = [Entry(1, 0, b""), Entry(1, 60_000, b"")]
+    deliver_message(core, Append(1, 1, Position(0, 0), entries, 2, 0))
+    assert "behind its log" in describe_waiting_reason(core, None)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -48,6 +49,8 @@ REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 MARKER_INTERVAL_S = 1.0
 SAMPLE_COMMIT_INTERVAL_S = 0.005
+# A store deletes only what its replica has applied. Beyond this lag it keeps to `disk_limit_mb`.
+MAX_FEED_LAG_S = 3.0
 
 _logger = logging.getLogger(__name__)
 # A role can read only the blobs whose digests the replicas give it.
@@ -117,6 +120,9 @@ class _Store:
         )
         self._pacer = RepairPacer()
         self._ledger_time_ms = 0
+        # When the ledger was last known to be at the time of the store's state.
+        self._current_at = time.monotonic()
+        self._is_over_limit = False
         self._corruption_log = RateLimitedLog(_logger)
         # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
         self._sample_writer = PackWriter(
@@ -185,6 +191,9 @@ class _Store:
         is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
         if not self._inventory.is_registered:
             raise RefusedError(Reason.UNAVAILABLE, "the store has not registered with the ledger")
+        if self._is_over_limit and time.monotonic() - self._current_at > MAX_FEED_LAG_S:
+            detail = "the store's files exceed `disk_limit_mb`, and its replica lags"
+            raise RefusedError(Reason.UNAVAILABLE, detail)
         if not all(blob.is_intact() for blob in blobs):
             raise RefusedError(Reason.UNAVAILABLE, "a blob does not match its checksum")
         if request.connection.role is Role.GATEWAY and not all(map(self._is_payload, blobs)):
@@ -263,6 +272,9 @@ class _Store:
         self._directory.set_disk_limit(update.disk_limit_mb)
         if update.time_ms != self._ledger_time_ms and not inventory.may_delay_vote:
             self._pacer.record_log_progress(time.monotonic())
+        if update.time_ms != self._ledger_time_ms:
+            lag_ms = max(0, update.commit_time_ms - update.time_ms)
+            self._current_at = time.monotonic() - lag_ms / 1000
         self._ledger_time_ms = update.time_ms
         for _ in inventory.apply_update_in_steps(update, time.monotonic()):
             await asyncio.sleep(0)
@@ -299,6 +311,8 @@ class _Store:
     async def _monitor_files(self) -> None:
         while True:
             await asyncio.sleep(self._directory.scale_interval(FILE_CHECK_INTERVAL_S))
+            limit_bytes = 1e6 * (self._inventory.disk_limit_mb or math.inf)
+            self._is_over_limit = self._directory.count_file_bytes() > limit_bytes
             with contextlib.suppress(OSError):
                 await self._directory.check_files()
 

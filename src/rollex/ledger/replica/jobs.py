@@ -71,6 +71,7 @@ class JobQueue:
     def restore_snapshot(self, snapshot: Snapshot, chunks: list[bytes]) -> None:
         self._get_next().job.snapshot_chunks = chunks
         self.sent_index = self._restored_index = snapshot.index
+        self._state.applied_time_ms = snapshot.time_ms
 
     def add_query(self, call: Call) -> None:
         """Run `call` on a state that includes every entry that is committed now."""
