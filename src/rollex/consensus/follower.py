@@ -58,6 +58,7 @@ class Follower:
             durable_index,
             self._conflict_hint,
             *state.get_snapshot_progress(),
+            state.apply_lag_ms,
         )
         state.send(self.leader_index, reply)
         self._reported_durable_index = durable_index

@@ -66,6 +66,7 @@ class AppendReply(_Message, frozen=True):
     # How much the sender has of a snapshot that it is receiving.
     snapshot_index: int
     chunk_count: int
+    apply_lag_ms: int = 0
 
 
 class TransferLeadership(_Message, frozen=True):

@@ -15,6 +15,7 @@ class Progress:
         self.heard_at_ms = state.now_ms
 
         self.match_index = 0
+        self.apply_lag_ms = 0
         # As of its last reply. A follower that is down may need a snapshot, but receives none.
         self.is_receiving_snapshot = False
         self._state = state
@@ -41,6 +42,7 @@ class Progress:
             self.quorum_index = max(self.quorum_index, reply.durable_index)
             self.read_round = max(self.read_round, reply.read_round)
             self.heard_at_ms = state.now_ms
+        self.apply_lag_ms = reply.apply_lag_ms
         self.match_index = max(self.match_index, reply.match_index)
         self._durable_index = max(self._durable_index, reply.durable_index)
 

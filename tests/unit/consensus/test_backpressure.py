@@ -6,10 +6,11 @@ from unittest.mock import Mock
 from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState
 from rollex.consensus.log import Entry, Position, Snapshot
-from rollex.consensus.messages import Append, SnapshotChunk
+from rollex.consensus.messages import Append, SnapshotChunk, VoteReply, VoteRequest
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.jobs import JobQueue
 from rollex.ledger.replica.status import describe_waiting_reason
+from tests.support.known_issues import mark_known_issue
 from tests.unit.consensus.test_scenarios import Nodes
 
 CONFIG = Config(0, max_unapplied_bytes=10_000)
@@ -75,3 +76,14 @@ def test_follower_that_lags_has_a_waiting_reason():
     entries = [Entry(1, 0, b""), Entry(1, 60_000, b"")]
     deliver_message(core, Append(1, 1, Position(0, 0), entries, 2, 0))
     assert "behind its log" in describe_waiting_reason(core, None)
+
+
+@mark_known_issue("a follower with a full backlog withholds the fsync of its vote")
+def test_follower_with_a_full_backlog_votes_at_once_when_its_leader_is_lost():
+    core = create_follower()
+    entries = [Entry(1, 0, bytes(2 * CONFIG.max_unapplied_bytes))]
+    deliver_message(core, Append(1, 1, Position(0, 0), entries, 1, 0))
+    core.node.report_disconnect(1)
+    deliver_message(core, VoteRequest(2, 2, 0, Position(1, 1), False, False))
+    replies = [message for _, message in core.node.take_messages()]
+    assert any(isinstance(reply, VoteReply) and reply.is_granted for reply in replies)

@@ -159,3 +159,14 @@ def test_brief_delays_cause_no_transfer():
     for _ in range(20):
         assert run_link_samples(cluster, 1.0, [0.01, 0.01], 1.5) == 0
         assert run_link_samples(cluster, 0.01, [], 0.25) == 0
+
+
+@pytest.mark.parametrize("lagging_offset", [1, 2])
+def test_leader_with_a_stalled_applier_chooses_the_follower_that_is_current(lagging_offset):
+    nodes = Nodes()
+    lagging_index = (nodes.a + lagging_offset) % 3
+    nodes.running[lagging_index].state.applied_time_ms = 0
+    for _ in range(20):
+        assert nodes.commit(b"command")
+    transfer = nodes.policies[nodes.a].start_due_transfer(apply_stall_ms=10_000)
+    assert transfer.successor_index not in (nodes.a, lagging_index)

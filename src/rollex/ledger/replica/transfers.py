@@ -21,6 +21,8 @@ from rollex.protocol.roles import Role
 FIRST_BACKOFF_MS = 8000
 BACKOFF_FACTOR = 4
 MAX_BACKOFF_MS = 300_000
+# A follower whose applier lags by more is the second choice, since it would answer late.
+MAX_SUCCESSOR_LAG_MS = 1000
 
 SPEED_SAMPLE_INTERVAL_S = 0.25
 # An applier that is less busy than this has no queue worth a transfer's pause.
@@ -121,16 +123,22 @@ class TransferPolicy:
     def _find_transfer(self, leader: Leader, apply_stall_ms: int) -> Transfer | None:
         state, config = self._node.state, self._node.state.config
 
-        def rank_in_rotation(follower: Progress) -> tuple[bool, int]:
+        def rank_by_readiness(follower: Progress) -> tuple[bool, bool]:
             is_silent = state.now_ms - follower.heard_at_ms >= config.election_timeout_ms
-            return is_silent, (follower.peer_index - state.node_index) % config.node_count
+            return is_silent, follower.apply_lag_ms > MAX_SUCCESSOR_LAG_MS
+
+        def rank_in_rotation(follower: Progress) -> tuple[bool, bool, int]:
+            offset = (follower.peer_index - state.node_index) % config.node_count
+            return *rank_by_readiness(follower), offset
 
         if min(apply_stall_ms, state.now_ms - self._term_started_at_ms) > config.max_apply_stall_ms:
             # The successor's applier may be stalled too, so repeats must reach every node.
             successor = min(leader.followers.values(), key=rank_in_rotation)
             return Transfer(successor.peer_index, "this node's applier is stalled", is_blocked=True)
         if self._disk.slow_ms >= config.slow_disk_timeout_ms:
-            successor = max(leader.followers.values(), key=lambda follower: follower.quorum_index)
+            successor = min(
+                leader.followers.values(), key=lambda f: (*rank_by_readiness(f), -f.quorum_index)
+            )
             is_blocked = self._disk.lag_ms >= config.slow_disk_timeout_ms
             return Transfer(successor.peer_index, "this node's disk delays commits", is_blocked)
         for index, score in self._root_scores.items():
