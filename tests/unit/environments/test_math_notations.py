@@ -7,6 +7,7 @@ import pytest
 from rollex import Problem, Score
 from rollex.environments.math_problems import MathEnvironment
 from rollex.environments.problem_files import UnsolvableRowError
+from tests.support.known_issues import mark_known_issue
 from tests.unit.environments.test_math_context import CHOICES, check_rewards, format_boxes
 from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
 
@@ -153,3 +154,15 @@ def test_a_denied_box_is_no_answer():
 def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
     with pytest.raises(UnsolvableRowError):
         MathEnvironment("unused")._load_row({"question": question, "answer": answer})
+
+
+@mark_known_issue("the scorer reads no free prose")
+@pytest.mark.parametrize(
+    ("expected", "reference", "completion"),
+    [
+        (0, "7", r"One might get $\boxed{7}$, which is a mistake. The sum is 8."),
+        (1, "all even numbers", r"\boxed{\text{every even number}}"),
+    ],
+)
+def test_prose_counts_by_its_meaning(expected, reference, completion):
+    check_rewards(expected, reference, [completion])

@@ -7,6 +7,7 @@ import pytest
 from rollex.environments.problem_files import UnsolvableRowError
 from rollex.environments.python_problems import PythonEnvironment
 from rollex.environments.python_problems.layouts import parse_row
+from tests.support.known_issues import mark_known_issue
 from tests.support.problems import requires_sandbox, write_rows
 
 pytestmark = requires_sandbox
@@ -153,3 +154,28 @@ def test_approx_compares_as_pytest_does(environment, result, expected, score):
     problem = parse_row({"question": "?", "test": f"def test_a(): assert f() == pytest.{expected}"})
     program = f"import numpy\ndef f(): return {result}"
     assert environment.score_completion(problem, program).value == score
+
+
+@pytest.mark.parametrize(
+    ("tests", "is_skipped"),
+    [
+        ("def test_a():\n for n in range(10**6): assert abs(f(n) - 2 * n) < 1", True),
+        ("n = 0\nwhile n < 10**6:\n n += 1\n assert f(n) == 2 * n", True),
+        ("for n in range(1000): assert f(n) == 2 * n", False),
+        ("n = 9\nwhile n != 1: n = f(n)\nassert f(2) == 1", False),
+        pytest.param(
+            "n = 0\nwhile n < 10**6: n = f(n)\nassert n == 10**6",
+            True,
+            marks=mark_known_issue("the program's results decide the number of calls"),
+        ),
+    ],
+)
+def test_a_row_with_too_many_calls_is_skipped_without_a_solution(environment, tests, is_skipped):
+    assert ("over 250,000 times" in find_skip_reason(environment, tests)) == is_skipped
+
+
+@mark_known_issue("only a phrase or a checker's field shows that a row has several outputs")
+def test_a_row_with_several_correct_outputs_is_skipped_or_accepts_each(environment):
+    row = {"question": "Print a divisor of n above 1.", "tests": [{"input": "6", "output": "2"}]}
+    is_skipped = environment._find_defect(row, parse_row(row))
+    assert is_skipped or environment.score_completion(parse_row(row), "print(input())").value == 1

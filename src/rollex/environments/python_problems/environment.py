@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.problem_files import Row, UnsolvableRowError, iterate_file_problems
+from rollex.environments.python_problems.call_counts import makes_too_many_calls
 from rollex.environments.python_problems.cases import (
     DEFAULT_TOLERANCE,
     has_conflicting_cases,
@@ -32,7 +33,7 @@ from rollex.environments.python_problems.pytest_support import find_unsupported_
 from rollex.environments.python_problems.reference import CaseReference, Reference, decode_reference
 from rollex.environments.python_problems.rows import RULES_VERSION
 from rollex.environments.python_problems.statements import find_checker_phrase, may_allow_error
-from rollex.environments.python_problems.syntax import parse_module
+from rollex.environments.python_problems.syntax import PARSE_ERRORS, parse_module
 from rollex.environments.row_files import iterate_rows
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
 from rollex.environments.sandbox.bubblewrap import TotalTimeLimitError
@@ -217,11 +218,13 @@ class PythonEnvironment:
                 break
         if defects and defects[-1]:
             return defects[0]
-        if isinstance(reference, Reference) and all(
-            self._accepts_stub(reference, n) for n in (0, 2)
-        ):
+        if isinstance(reference, CaseReference):
+            return None
+        if not defects and self._makes_too_many_calls(reference):
+            return f"the tests call the program over {MAX_ROUND_TRIP_COUNT:,} times"
+        if all(self._accepts_stub(reference, n) for n in (0, 2)):
             return "a stub program passes the tests; check that they run and assert its results"
-        if isinstance(reference, Reference) and passes_variable(parse_module(reference.tests)):
+        if passes_variable(parse_module(reference.tests)):
             program = _CLEARING_PROGRAM.format(names=reference.names)
             if self._accepts_program(reference, program):
                 return "a program that empties its arguments passes the tests; pass it copies"
@@ -287,6 +290,12 @@ class PythonEnvironment:
                 f"the limit is {MAX_ROUND_TRIP_COUNT:,}"
             )
         return None
+
+    def _makes_too_many_calls(self, reference: Reference) -> bool:
+        try:
+            return makes_too_many_calls(self._sandbox, reference.build_tests(), reference.names)
+        except (SandboxError, *PARSE_ERRORS):
+            return False
 
     def _accepts_stub(self, reference: Reference, length: int) -> bool:
         """Return whether the tests pass if every value of the program is a stub of `length`."""
