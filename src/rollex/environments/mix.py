@@ -14,7 +14,9 @@ from rollex.environments.interface import (
     SolvingEnvironment,
     VersionedEnvironment,
 )
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import ConfigError
+from rollex.protocol.prompts import decode_conversation, get_content
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, Weight
 
@@ -109,19 +111,56 @@ class MixEnvironment:
         return {name: each for name, each in environments if isinstance(each, MixEnvironment)}
 
 
-def check_held_out_sets(sets: Sequence[ProblemSet], problems: Sequence[Problem]) -> None:
-    """Refuse a prompt that is both held out and trained on. `problems` are those of `sets`."""
-    sets_by_prompt: dict[str, ProblemSet] = {}
+def check_held_out_sets(
+    sets: Sequence[ProblemSet], problems: Sequence[Problem], new_set: ProblemSet | None = None
+) -> None:
+    """Refuse a question that is both held out and trained on. `problems` are those of `sets`.
+
+    A `new_set` is the first of `sets`, and the others are then not compared with each other.
+    """
+    if not any(problem_set.is_held_out for problem_set in sets):
+        return
+    sets_by_key: dict[object, ProblemSet] = {}
     remaining = iter(problems)
     for problem_set in sets:
-        for problem in islice(remaining, problem_set.problem_count):
-            first_set = sets_by_prompt.setdefault(problem.prompt, problem_set)
-            if first_set.is_held_out != problem_set.is_held_out:
+        for problem, key in _iterate_keys(list(islice(remaining, problem_set.problem_count))):
+            first_set = sets_by_key.setdefault(key, problem_set)
+            if first_set.is_held_out != problem_set.is_held_out and new_set in (None, first_set):
                 name = first_set.name if first_set.is_held_out else problem_set.name
                 raise ConfigError(
                     f"held-out set {name!r} shares a prompt with a training set: "
                     f"{problem.prompt[:100]!r}"
                 )
+
+
+def _iterate_keys(problems: list[Problem]) -> Iterator[tuple[Problem, object]]:
+    """Yield each prompt, and a key of its question and answer that no template changes.
+
+    The template is the lines that all `problems` have, such as an instruction or a system message.
+    """
+
+    def list_lines(problem: Problem) -> list[str]:
+        text = "\n".join(map(get_content, decode_conversation(problem.prompt)))
+        return [" ".join(line.split()) for line in text.splitlines()]
+
+    template = set(list_lines(problems[0])) if len(problems) > 1 else set()
+    for problem in problems:
+        template.intersection_update(list_lines(problem) if template else ())
+    for problem in problems:
+        yield problem, problem.prompt
+        question = " ".join(line for line in list_lines(problem) if line and line not in template)
+        if question and (answer := _find_answer(problem.reference)) is not None:
+            yield problem, compute_digest(msgspec.msgpack.encode((question, answer)))
+
+
+def _find_answer(reference: Any, *, is_mixed: bool = True) -> object:
+    """Return what identifies the answer in a reference of `math` or `python`, also in a mix."""
+    match reference:
+        case [str(), inner] if is_mixed:
+            return _find_answer(inner, is_mixed=False)
+        case {"answer": answer} | {"outputs": answer} | {"tests": answer}:
+            return answer
+    return reference
 
 
 def _is_training_set(spec: SetOptions) -> bool:

@@ -1,5 +1,10 @@
+from contextlib import nullcontext
+
 import pytest
 
+from rollex import SamplingParameters
+from rollex.admin.evaluation.directory import Inputs
+from rollex.cluster.config.schema import apply_overrides, parse_assignments
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.mix import MixEnvironment
 from rollex.protocol.errors import ConfigError
@@ -50,3 +55,42 @@ def test_a_mix_inside_a_mix_is_refused(exam_options):
             list(mix.reload_problems(problems))
     else:
         assert list(mix.reload_problems(problems)) == problems
+
+
+@pytest.mark.parametrize(
+    ("format_prompt", "offset", "is_refused"),
+    [
+        (lambda text: text.replace(" ", "  "), 0, True),
+        (
+            lambda text: [
+                {"role": "system", "content": "Be brief."},
+                {"role": "user", "content": text},
+            ],
+            0,
+            True,
+        ),
+        (lambda text: f"Then add 1:\n{text}", 1, False),
+    ],
+)
+def test_a_held_out_question_is_found_under_another_template(
+    tmp_path, format_prompt, offset, is_refused
+):
+    rows = [{"prompt": f"What is {n} + 1?", "answer": n + 1} for n in range(3)]
+    copies = [
+        {"prompt": format_prompt(row["prompt"]), "answer": row["answer"] + offset} for row in rows
+    ]
+    options = {"path": write_rows(tmp_path / "exam", copies), "instruction": "Use a box."}
+    mix = MixEnvironment(
+        exam={"name": "math", "options": options, "is_held_out": True},
+        train={"name": "math", "options": {"path": write_rows(tmp_path / "train", rows)}},
+    )
+    with pytest.raises(ConfigError, match="shares a prompt") if is_refused else nullcontext():
+        mix.describe_sets(mix.load_problems())
+
+
+def test_commands_can_name_a_set_with_dots_and_slashes():
+    values = {}
+    apply_overrides(values, parse_assignments(['set_weights."aime-v1.5"=0', "set_weights.b=1"]))
+    assert values == {"set_weights": {"aime-v1.5": 0, "b": 1}}
+    inputs = Inputs("00", "0.8.0", "../openai/gsm8k", 3, SamplingParameters(), 0)
+    assert inputs.compute_directory_name().startswith(".._openai_gsm8k-v3-")

@@ -1,5 +1,6 @@
 """An evaluation's directory: its plan, a log of its samples and, until it ends, its weights."""
 
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -41,7 +42,9 @@ class Inputs(Struct, frozen=True):
     seed: int
 
     def compute_directory_name(self) -> str:
-        return f"{self.set_name}-v{self.version}-{blake3(msgspec.json.encode(self)).hexdigest(4)}"
+        # The name of a mix's set may have separators of a path.
+        name = re.sub(r"[^\w.-]", "_", self.set_name)
+        return f"{name}-v{self.version}-{blake3(msgspec.json.encode(self)).hexdigest(4)}"
 
     def derive_seeds(self, key: SampleKey) -> tuple[int, bytes]:
         """Return a task's seed and its noise key, which are the same in every run and version."""

@@ -347,7 +347,9 @@ def parse_config(text: str, path: Path, overrides: Mapping[str, Any] | None = No
 
 def apply_overrides(tables: dict[str, Any], overrides: Mapping[str, Any]) -> None:
     for dotted_key, value in overrides.items():
-        *table_names, key = dotted_key.split(".")
+        # As in TOML, a name in quotes may contain dots.
+        parts = re.findall(r'(?:^|\.)(?:"([^"]*)"(?=\.|$)|([^.]*))', dotted_key)
+        *table_names, key = map("".join, parts)
         table = tables
         for name in table_names:
             if name not in table:
