@@ -298,7 +298,11 @@ async def copy_to_backup(
                 }
                 listed_digests.update(sizes)
                 for digests in filter(None, group_digests(absent_sizes)):
-                    missing_digests += await _copy_blobs(cell, digests, public_digests, writer)
+                    try:
+                        await _copy_blobs(cell, digests, public_digests, writer)
+                    except MissingBlobsError as error:
+                        # Go on, so that one attempt finds all of them.
+                        missing_digests += error.digests
         if missing_digests:
             raise MissingBlobsError(missing_digests)
         if record_copy is not None:
@@ -380,11 +384,11 @@ async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
 
 async def _copy_blobs(
     cell: CellClients, digests: list[bytes], public_digests: set[bytes], writer: BackupWriter
-) -> list[bytes]:
-    """Return the digests that no store holds."""
+) -> None:
     found = await read_deletable_blobs(cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S)
     for digest, data in zip(digests, found, strict=True):
         if data is not None:
             is_public = digest in public_digests
             await asyncio.to_thread(writer.add_blob, digest, data, is_public=is_public)
-    return [digest for digest, data in zip(digests, found, strict=True) if data is None]
+    if missing_digests := [d for d, data in zip(digests, found, strict=True) if data is None]:
+        raise MissingBlobsError(missing_digests)
