@@ -12,4 +12,4 @@
 
 **Cost.** A node with markers on a disk starts once as after a reboot.
 
-**Tests.** The last two of tests/unit/cluster/test_provisioning.py, and test_marker_directory.py beside it.
+**Tests.** Those on two machines in tests/unit/cluster/test_provisioning.py, of which the one with two names is expected to fail, and test_marker_directory.py beside it.

@@ -13,4 +13,4 @@ A relay URL with `http://` off loopback needs `allow_plain_http`.
 
 **Cost.** An existing cluster must replace `admin-token` and rotate to gain from it. One with plain relays must add the key.
 
-**Tests.** The last two of tests/unit/cluster/test_provisioning.py.
+**Tests.** The tests of tokens and relays in tests/unit/cluster/test_provisioning.py.

@@ -27,9 +27,9 @@ def set_worker_releases(
     config_path: ConfigOption = None,
 ) -> None:
     """Tell volunteers which release of rollex to install. Without arguments, show the notice."""
-    from rollex.admin.listing import get_run_view
     from rollex.cluster.clients import ADMIN_TIMEOUT_S
     from rollex.protocol.commands import SetReleases
+    from rollex.protocol.queries import GetStatus
 
     command = None
     if recommended is not None and package_url is not None:
@@ -40,7 +40,7 @@ def set_worker_releases(
 
     async def call_ledger(clients: "Clients") -> ReleaseNotice | None:
         if command is None:
-            return (await get_run_view(clients.ledger)).manifest.releases
+            return (await clients.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)).releases
         return await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
 
     if (notice := call_cluster(load_command_config(config_path), call_ledger)) is None:

@@ -56,7 +56,8 @@ def retire_voter(
     has_directory = bool(own_cell_indexes) or (
         bool(directories) and find_unfinished_command(path) == command
     )
-    if not (_submit_command(config, RetireVoter(host), cell_index) or has_directory):
+    retirement = RetireVoter(host, is_provisioned=bool(own_cell_indexes))
+    if not (_submit_command(config, retirement, cell_index) or has_directory):
         raise _create_unknown_host_error(host)
     print(f"Verifier host {host} is retired. Stop its verifier.")
     if has_directory:

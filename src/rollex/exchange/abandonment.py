@@ -32,7 +32,7 @@ def abandon_cells(state: State, command: AbandonCells) -> None:
     batches = list_cell_batches(root, ListCellBatches(command.cell_indexes))
     if any(batch.batch_id not in command.remaining_counts for batch in batches):
         raise RefusedError(
-            Reason.CONFLICT,
+            Reason.UNAVAILABLE,
             f"the cell holds samples that were sealed after checkpoint {root.get_run()[1].version}."
             " If the learner is running, repeat the command after its next checkpoint, which loses "
             "no training. If it has restarted and waits for the cell, pass --drop-samples",

@@ -311,6 +311,7 @@ def set_account_ban(state: State, command: SetAccountBan) -> Account:
 def get_status(state: State, query: GetStatus) -> Status:
     status = reports.get_status(state.cell, query)
     status.max_lag_start_step = state.root.max_lag_start_step
+    status.releases = state.root.releases
     status.learner_error = state.root.learner_error
     status.abandoned_cell_indexes = [*state.root.abandoned_cell_indexes]
     return status

@@ -34,8 +34,10 @@ _MAX_DESTINATION_SILENCE_MS = 60_000
 def begin_moves(state: State, command: MoveAccounts) -> None:
     cell, root, index = state.cell, state.root, command.cell_index
     if index not in find_destination_cells(root, cell.time_ms):
+        # A retry can help only for a cell that exists.
+        reason = Reason.UNAVAILABLE if index in root.remote_cells else Reason.CONFLICT
         raise RefusedError(
-            Reason.CONFLICT, f"cell {index} is cell 0, is down, or is not read by the learner"
+            reason, f"cell {index} is cell 0, is down, or is not read by the learner"
         )
     names = [name for name in command.accounts if root.cell_indexes_by_account.get(name) != index]
     for name in names:

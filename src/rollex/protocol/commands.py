@@ -673,6 +673,8 @@ class RetireVoter(Command[None]):
     """Removes `host` from the cell's voters and refuses its commands. Pending votes restart."""
 
     host: str
+    # If the operator has given it credentials, it is retired even if it has never polled.
+    is_provisioned: bool = False
 
 
 class ClearVoter(Command[None]):

@@ -26,6 +26,7 @@ from rollex.protocol.records import (
     UndecidedChecks,
     WorkerError,
 )
+from rollex.protocol.releases import ReleaseNotice
 from rollex.protocol.rewards import SignalGap
 from rollex.protocol.run import PluginSpec, Weight
 from rollex.protocol.samples import Sample
@@ -213,6 +214,8 @@ class Status(Struct):
     lost_payload_count: int = 0
     # Whether the last of them was within `LOST_PAYLOAD_REPORT_MS`.
     is_payload_loss_recent: bool = False
+    # Only in cell 0. Unlike a manifest, it has the notice between two runs too.
+    releases: ReleaseNotice | None = None
 
 
 class GetStatus(Query[Status]):

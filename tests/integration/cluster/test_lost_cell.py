@@ -76,7 +76,7 @@ async def test_run_goes_on_and_its_backup_restores_without_the_lost_cell(tmp_pat
         await kill_second_cell(cluster)
         assert "preserved as" in (await run_rollex(*backup, "--skip-cell=1")).stderr
         shutil.copytree(backup_directory, tmp_path / "skipped")
-        assert "--drop-samples" in (await run_rollex(*abandon, exit_code=2)).stderr
+        assert "--drop-samples" in (await run_rollex(*abandon, exit_code=1)).stderr
         dropped_count = sum(map(len, steps)) - sum(map(len, expected_steps))
         assert f"{dropped_count} sealed" in (await run_rollex(*abandon, "--drop-samples")).stdout
         assert await replay_steps(cluster) == expected_steps

@@ -1,6 +1,7 @@
 import contextlib
 import itertools
 import shutil
+import socket
 import ssl
 import stat
 
@@ -30,6 +31,7 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import Role
 from tests.support.cluster import run_rollex
+from tests.support.known_issues import mark_known_issue
 
 HOSTS = {Role.LEDGER: ["a", "b", "10.0.0.3"], Role.GATEWAY: ["front"], Role.LEARNER: ["trainer"]}
 COMMON_FILES = {"cluster-id", "admin-token", "ca-certificate.pem"}
@@ -332,3 +334,16 @@ def test_relay_without_tls_must_be_allowed(tmp_path):
     with pytest.raises(ConfigError, match="in clear"):
         create_local_cluster(tmp_path, {"gateway.relays": [relay]})
     create_local_cluster(tmp_path, {"gateway.relays": [relay | {"allow_plain_http": True}]})
+
+
+@mark_known_issue("host names are compared, but not resolved")
+def test_two_names_of_one_address_are_not_two_machines(tmp_path, monkeypatch):
+    def resolve_host(host, port, *_arguments, **_options):
+        address = "192.0.2.2" if host == "b" else "192.0.2.1"
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (address, port or 0))]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
+    with contextlib.suppress(ConfigError):
+        topology = Topology(HOSTS | {Role.LEDGER: ["a", "b", "alias-of-a"]})
+        create_distributed_cluster(tmp_path, topology, {})
+    assert not (tmp_path / "rollex.toml").exists()

@@ -84,7 +84,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
 
 def retire_voter(state: CellState, command: RetireVoter) -> None:
     verification, host = state.verification, command.host
-    check_known_host(state, host)
+    if not command.is_provisioned:
+        check_known_host(state, host)
     verification.voters.pop(host, None)
     verification.retired_hosts[host] = None
     if verification.excluded_host == host:
