@@ -7,7 +7,7 @@
 
 **Cause.** Both refusals used the reason for invalid input, and every failed read was a configuration error. The notice was read from the run. The others were not checked.
 
-**Fix.** These exit with 1. Status has the notice. Commands skip an abandoned cell, and both settings are refused before any write. The table of exit codes lists 130.
+**Fix.** These exit with 1. Status has the notice. Commands skip an abandoned cell, and both settings are refused before any write. A node whose two peers are gone names `--from-survivor`. The table of exit codes lists 130.
 
 **Cost.** `rollex status --json` has one more field, `releases`.
 

@@ -82,7 +82,7 @@ async def test_a_role_secret_allows_only_the_calls_of_its_role(tmp_path):
                 )
             security = load_security(config, role)
             allowed_methods = {Method.SUBMIT, Method.QUERY, Method.GET_NODE_STATUS}
-            if role in (Role.GATEWAY, Role.VERIFIER, Role.LEARNER):
+            if role in (Role.GATEWAY, Role.VERIFIER):
                 allowed_methods.add(Method.REPORT_COMMIT_POINTS)
             for method in {*Method} - allowed_methods:
                 assert await call_server(replica, security, method) is Reason.FORBIDDEN

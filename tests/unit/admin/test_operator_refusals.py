@@ -1,8 +1,11 @@
 """What the ledger answers to an operator's command, and the exit code that follows."""
 
+from unittest import mock
+
 import pytest
 
 from rollex.cluster.exit_codes import ExitCode, get_exit_code
+from rollex.ledger.replica.status import _describe_remedy
 from rollex.protocol.commands import MoveAccounts, RetireVoter, SetReleases
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import GetStatus
@@ -37,3 +40,13 @@ def test_release_notice_can_be_read_between_two_runs():
     notice = harness.apply(SetReleases("0.8.0", "https://example.org/rollex.whl", None))
     harness.end_run()
     assert harness.exchange.query(GetStatus()).releases == notice
+
+
+@pytest.mark.parametrize(
+    ("lost_indexes", "expected"), [([], "--from-survivor"), ([0], "restore a backup")]
+)
+def test_node_without_both_peers_names_the_last_resort(lost_indexes, expected):
+    recovery = mock.Mock(
+        silent_peer_indexes=[1, 2], lost_node_indexes=lost_indexes, is_rolled_back=False
+    )
+    assert expected in _describe_remedy(recovery, [])

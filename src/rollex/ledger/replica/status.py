@@ -112,7 +112,11 @@ def _describe_remedy(recovery: Recovery, connected_indexes: Collection[int]) -> 
         )
     remedy = "start or restart the ledger there"
     if len(silent_indexes) > 1:
-        return remedy
+        has_log = not (lost_count or recovery.is_rolled_back)
+        last_resort = (
+            "run `rollex ledger recover --from-survivor`" if has_log else "restore a backup"
+        )
+        return f"{remedy}; only if both machines are lost permanently, {last_resort}"
     # By the count of the two answering nodes that have lost data.
     last_resort = (
         "start a replacement or run `rollex ledger recover --trust-disk`",
