@@ -54,8 +54,8 @@ class RollbackDetector:
 
     def __init__(self, state: State) -> None:
         self._state = state
-        # The term and last index of this leader when a point beyond its commits first arrived.
-        self._pending_proof: tuple[int, int, Position] | None = None
+        # By reported position beyond the commits, this leader's last position at its first report.
+        self._ends_at_report: dict[Position, Position] = {}
 
     def is_absent(self, point: CommitPoint) -> bool:
         """Return whether this node, which must be the leader, can prove that it lacks `point`."""
@@ -73,11 +73,14 @@ class RollbackDetector:
 
     def _has_committed_since_report(self, position: Position) -> bool:
         """If so, this leader was not deposed when `position` was committed, and must have it."""
-        state, proof = self._state, self._pending_proof
-        if proof is None or proof[0] != state.term or state.log.has_position(proof[2]):
-            self._pending_proof = state.term, state.log.last_index, position
-            return False
-        return state.commit_index > proof[1] and position >= proof[2]
+        state, log = self._state, self._state.log
+        committed = log.get_position(state.commit_index)
+        self._ends_at_report = {
+            reported: end
+            for reported, end in self._ends_at_report.items()
+            if reported > committed and end.term == state.term
+        }
+        return committed > self._ends_at_report.setdefault(position, log.last_position)
 
 
 class WitnessReports:

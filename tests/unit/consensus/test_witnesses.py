@@ -153,14 +153,22 @@ def test_leader_recognizes_a_point_that_arrives_after_a_rollback(nodes, term_off
     for _ in range(3):
         assert nodes.commit(b"later")
         assert detector.is_absent(lost_point)
+        assert detector.is_absent(nodes.point)
         assert not detector.is_absent(nodes.early_point)
         assert not detector.is_absent(nodes.get_point())
 
 
-def test_deposed_leader_does_not_take_a_later_point_for_a_rollback():
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_deposed_leader_does_not_take_a_later_point_for_a_rollback(is_compacted):
     nodes = Nodes()
     deposed = nodes.running[nodes.a]
-    detector = RollbackDetector(deposed.state)
+    log, detector = deposed.state.log, RollbackDetector(deposed.state)
+    # As at a new leader, a report arrives before its entry counts as committed there.
+    position = log.get_position(deposed.leader.propose(b"first"))
+    assert not detector.is_absent(replace(get_commit_point(deposed.state), position=position))
+    assert nodes.commit(b"second")
+    if is_compacted:
+        log.compact(log.describe_snapshot(deposed.state.commit_index), trailing_bytes=0)
     del nodes.running[nodes.a]
     nodes.run_for(5000)
     assert nodes.commit(b"later")
