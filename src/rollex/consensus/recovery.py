@@ -119,8 +119,16 @@ class Recovery:
     @property
     def is_awaiting_witness(self) -> bool:
         """Whether the log is current by the peers' replies, and no witness has confirmed that."""
+        return self.is_log_current and self._needs_witness_report()
+
+    @property
+    def may_be_rolled_back(self) -> bool:
+        """Whether the witnesses have yet to confirm the logs of the nodes that have answered."""
+        return not self._peer_positions or self.is_rolled_back or self._needs_witness_report()
+
+    def _needs_witness_report(self) -> bool:
         state, position = self._state, self._state.log.last_position
-        if not self.is_log_current or self._has_voting_quorum:
+        if self._has_voting_quorum:
             return False
         if state.now_ms < state.config.witness_wait_ms:
             return True

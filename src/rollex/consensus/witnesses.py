@@ -30,7 +30,7 @@ class CommitPoint(Struct, frozen=True, array_like=True):
 
 class WitnessReport(Struct, frozen=True, array_like=True):
     points: Annotated[list[CommitPoint], Meta(max_length=MAX_COMMIT_POINTS)]
-    # False on a ledger machine, whose disk may have been rolled back with the witness's file.
+    # False if the witness cannot read its file, or may have been rolled back with a node's disk.
     is_independent: bool = True
 
 

@@ -84,6 +84,18 @@ def test_trusted_disks_resume_only_if_they_reach_the_witness(nodes, is_disk_old,
     assert nodes.has_leader_after(30_000) != is_disk_old
 
 
+@pytest.mark.parametrize("is_disk_old", [False, True])
+def test_two_nodes_vouch_for_their_disks_only_if_they_reach_the_witness(nodes, is_disk_old):
+    """The third node, which cannot read its log, gives that log up on their word."""
+    nodes.roll_disks_back(*[nodes.b] * is_disk_old)
+    nodes.start(nodes.b, nodes.c)
+    nodes.run_for(1000)
+    assert nodes.running[nodes.b].recovery.may_be_rolled_back
+    nodes.report_points(nodes.point)
+    nodes.run_for(1000)
+    assert nodes.running[nodes.b].recovery.may_be_rolled_back == is_disk_old
+
+
 def test_ledger_waits_for_a_witness_unless_the_operator_trusts_its_disks(nodes):
     nodes.start(0, 1, 2)
     assert not nodes.has_leader_after(30_000)

@@ -171,7 +171,7 @@ class NodeStatus(Struct, frozen=True):
     barrier_state: BarrierState | None = None
     # The live blobs that all three stores lack. A follower that lags also counts deleted ones.
     lost_blob_count: int = 0
-    # Whether it runs on a disk without a known loss, as a restart would find too.
+    # Whether it runs on a disk without a known loss, which after a reboot witnesses must confirm.
     is_disk_intact: bool = False
     # False while it answers only status requests, because a read has failed at its start.
     is_log_readable: bool = True

@@ -86,14 +86,14 @@ class Witness:
 
     async def _report_points(self, node: RpcClient) -> None:
         while True:
-            # An empty report would claim that this server has seen nothing.
-            if self._is_loaded or self._points:
-                with contextlib.suppress(RefusedError, UnavailableError):
-                    await self._report_once(node)
+            with contextlib.suppress(RefusedError, UnavailableError):
+                await self._report_once(node)
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     async def _report_once(self, node: RpcClient) -> None:
-        report = WitnessReport(self._list_points(), is_independent=not self._shares_ledger_disk)
+        # With an unreadable file, an empty report does not mean that this server has seen nothing.
+        has_memory = self._is_loaded or bool(self._points)
+        report = WitnessReport(self._list_points(), has_memory and not self._shares_ledger_disk)
         body = msgspec.msgpack.encode(report)
         reply = decode_message(_reply_decoder, await node.call(Method.REPORT_COMMIT_POINTS, body))
         if reply.is_rolled_back:

@@ -527,7 +527,9 @@ class _Replica:
             peer_round_trip_s=self._peers.round_trip_s,
             recovery_epoch=log.find_recovery_epoch(),
             lost_blob_count=self._core.lost_blob_count,
-            is_disk_intact=state.is_disk_intact and self._directories.is_repair_recorded,
+            is_disk_intact=state.is_disk_intact
+            and self._directories.is_repair_recorded
+            and not (node.recovery and node.recovery.may_be_rolled_back),
             client_roles=self._list_client_roles(),
             barrier_state=self._get_barrier_state(),
         )
