@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+from collections import Counter
+from functools import partial
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -17,26 +20,31 @@ METHODS = (Method.GET_NODE_STATUS, Method.TRUST_DISK)
 
 @pytest.mark.parametrize("dropped_count", [0, 2])
 async def test_recover_waits_for_a_busy_node(dropped_count):
-    requests = []
+    request_counts = Counter()
 
-    def answer_late(request):
-        requests.append(request)
-        if len(requests) <= dropped_count:
+    def answer_late(method, request):
+        request_counts[method] += 1
+        if request_counts[method] <= dropped_count:
             request.connection.transport.abort()
             return
         status = msgspec.msgpack.encode(NodeStatus(0, "recovering"))
         asyncio.get_running_loop().call_later(1.8, request.reply, status)
 
-    with contextlib.closing(RpcServer(SECURITY, dict.fromkeys(METHODS, answer_late))) as server:
+    handlers = {method: partial(answer_late, method) for method in METHODS}
+    with contextlib.closing(RpcServer(SECURITY, handlers)) as server:
         client = LedgerClient([await server.listen("127.0.0.1:0")], SECURITY)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(client.close)
             assert await client.trust_disks() == [NodeStatus(0, "recovering")]
+    assert request_counts[Method.TRUST_DISK] == dropped_count + 1
 
 
 async def test_recover_waits_for_a_node_that_does_not_listen_yet():
     status = NodeStatus(0, "recovering")
-    handlers = dict.fromkeys(METHODS, lambda request: request.reply(msgspec.msgpack.encode(status)))
+    reply = msgspec.msgpack.encode(status)
+    handlers = {
+        method: Mock(side_effect=lambda request: request.reply(reply)) for method in METHODS
+    }
     with (
         contextlib.closing(PortReservations()) as ports,
         contextlib.closing(RpcServer(SECURITY, handlers)) as server,
@@ -49,3 +57,4 @@ async def test_recover_waits_for_a_node_that_does_not_listen_yet():
             await asyncio.wait([recovery], timeout=1)
             await server.listen(address)
             assert await recovery == [status]
+    handlers[Method.TRUST_DISK].assert_called_once()
