@@ -317,7 +317,7 @@ def _list_redundancy_problems(cell: CellStatus) -> Iterator[str]:
         yield f"no store has a copy of {count} blobs, so acknowledged data is lost"
     if cell.run is not None and cell.run.is_payload_loss_recent:
         count = cell.run.lost_payload_count
-        yield f"{count} samples were rejected, since no store had their payloads"
+        yield f"{count} samples were rejected, since no store has their payloads"
     for node_index, node in enumerate(cell.nodes):
         if problem := _describe_missing_copies(node):
             yield f"node {node_index} {problem}"

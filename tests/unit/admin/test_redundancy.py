@@ -59,7 +59,7 @@ def test_sample_without_a_payload_is_reported_for_an_hour(reader):
         assert status.lost_payload_count == 1
         return ClusterStatus([CellStatus(status, [HEALTHY] * 3)]).redundancy_problem
 
-    assert "no store had their payloads" in get_problem()
+    assert "no store has their payloads" in get_problem()
     harness.advance_time(LOST_PAYLOAD_REPORT_MS / 1000)
     assert get_problem() is None
 
