@@ -15,6 +15,7 @@ _MEDIA_FIELD = re.compile(
     r"(?:decoded_|question_)?(?:image|img|figure|diagram|picture|chart|audio|video|attachment)s?"
     r"(?:_?\d|_(?:path|url|file)s?)?"
 )
+_NO_MEDIA = ("none", "null", "nan", "n/a", "no", "false", "0", "0.0")
 
 
 def join_data_fields(
@@ -27,8 +28,11 @@ def join_data_fields(
     """
     parts, details = [], []
     for name, value in row.items():
-        is_media = _MEDIA_FIELD.fullmatch(name.lower())
-        is_detail = name.lower() in other_names and isinstance(value, str) and question not in value
+        is_media = _MEDIA_FIELD.fullmatch(name.lower()) and str(value).lower() not in _NO_MEDIA
+        texts = value if isinstance(value, list) else [value]
+        is_detail = name.lower() in other_names and all(
+            isinstance(text, str) and question not in text for text in texts
+        )
         is_needed = is_media or is_detail or _DATA_FIELD.fullmatch(name.lower())
         if not is_needed or is_contained(value, question):
             continue

@@ -281,17 +281,17 @@ class Engine:
 
         `completion` is that turn, and `get_turn_text` takes it for the first one.
         """
-        stop, turn = (job.sampling or self._sampling).stop, episode
+        stop, turn, delimiter = (job.sampling or self._sampling).stop, episode, ""
         if episode.finish_reason is FinishReason.LENGTH:
             return ""
         if episode.observations and job.problem.tool is not None:
             rules = Episode(self.policy, job.problem.tool, *self._build_requests([job]))
-            if delimiter := rules.find_inherited_delimiter(episode):
-                return remove_stop_string(strip_reasoning(delimiter + completion), stop)
-            turn = _select_last_turn(episode)
+            delimiter, turn = rules.find_inherited_delimiter(episode), _select_last_turn(episode)
         if stop and self._decode_until_stop is not None:
-            return self._decode_until_stop(job.problem.prompt, turn, stop=stop)[1]
-        return remove_stop_string(get_turn_text(), stop)
+            completion, text = self._decode_until_stop(job.problem.prompt, turn, stop=stop)
+        else:
+            completion, text = (remove_stop_string(t, stop) for t in (completion, get_turn_text()))
+        return strip_reasoning(delimiter + completion) if delimiter else text
 
     def _decode_continuation(
         self, prompt: str, generation: Generation, completion: str

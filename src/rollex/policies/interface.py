@@ -262,7 +262,7 @@ class ContinuingPolicy(Protocol):
     def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
         """Return what `decode_tokens` and `decode_final_text` would if they knew `prompt`.
 
-        With a parameter `stop`, it also gets the stop strings, and omits them from the final text.
+        With a parameter `stop`, it also gets the stop strings, and omits them from both texts.
         """
 
 

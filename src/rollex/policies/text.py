@@ -124,7 +124,7 @@ class TextPolicy:
             indentation = " " * (decode_text(end_ids + first_ids) == separated)
         text = indentation + self._decode_until_stop(generation, stop)
         final_text = strip_reasoning(find_open_delimiter(self._render_prompt_end(prompt)) + text)
-        return indentation + self.decode_tokens(generation), final_text
+        return text if stop else indentation + self.decode_tokens(generation), final_text
 
     def _render_prompt_end(self, prompt: str) -> str:
         """Return what the chat template writes after the last message, or else that message."""

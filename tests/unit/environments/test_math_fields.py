@@ -21,6 +21,9 @@ def list_rewards(problem, answers):
         ({"Body": "Mia has 31."}, "Mia has 31.\n\nHow many?"),
         ({"context": ["One.", "Two."], "passage": None}, "One.\nTwo.\n\nHow many?"),
         ({"table_title": "Fruit", "table": [["pears", 31]]}, "Fruit\n\npears | 31\n\nHow many?"),
+        ({"Picture": "NONE", "diagram": 0, "op1": 3, "op2": 4, "wrong_answer": "8"}, "How many?"),
+        ({"candidates": ["It is 7.", "8?"], "options": {"calculator": False}}, "How many?"),
+        ({"a": "1", "b": "-3", "c": "2"}, "How many?"),
         ({"input": "#.#"}, "How many?\n\nInput:\n#.#"),
         ({"body": "how  MANY", "input": "Q: How many?", "image": "", "id": "x"}, "How many?"),
     ],
@@ -78,13 +81,17 @@ def test_a_prompt_that_lists_its_choices_is_unchanged(is_conversation):
         ({"choices": ["30", "31"], "answer": 2}, "choices"),
         ({"choices": ["30", "31"], "answer": "1"}, "choices"),
         ({"choices": ["1", "2"]}, "choices"),
+        ({"choices": ["1 km", "2 km"]}, "choices"),
+        ({"choices": ["$1.00", "$2.00"]}, "choices"),
+        ({"choices": [1.0, 2.5]}, "choices"),
+        ({"choices": list("pqrstuvwxyz"), "answer": 11}, "choices from 1"),
         ({"distractor1": "30"}, "distractor1"),
         ({"prompt": [{"role": "user", "content": "Which?"}], "passage": "Text."}, "passage"),
         ({"prompt": [{"role": "user", "content": "Which?"}], "options": ["x", "y"]}, "options"),
     ],
 )
 def test_a_field_that_cannot_be_used_refuses_its_row(fields, name):
-    with pytest.raises((ValueError, UnsolvableRowError), match=name):
+    with pytest.raises((ValueError, UnsolvableRowError, ProblemFileError), match=name):
         ENVIRONMENT._parse_row({"question": QUESTION, "answer": 1} | fields)
 
 

@@ -28,6 +28,11 @@ NOTATIONS = [
     (r"x \equiv 2 \mod 5", [r"x \equiv 2 \pmod{5}", r"2 \pmod 5"], [r"x \equiv 2 \mod 7", "2"]),
     (r"n \equiv 1 \pmod{6}", [r"n \equiv 1 (\text{mod } 6)"], [r"n \equiv 6 \pmod{1}"]),
     ("(x+2)f(x+1)", ["f(1+x)(x+2)"], ["(x+1)f(x+2)"]),
+    ("f(x+1)^2", ["(f(x+1))^2"], ["f((x+1)^2)"]),
+    ("f(1+v/c)", ["f + fv/c"], ["f + v/c"]),
+    (r"\frac{mn}{\gcd(m,n)}", [r"\operatorname{lcm}(m,n)"], ["mn"]),
+    (r"\frac{1}{2}IV", [r"\frac{IV}{2}"], ["IV"]),
+    (r"a+b \pmod{7}", [r"b+a \pmod 7"], [r"a-b \pmod 7"]),
     ("a(x+1)", ["ax+a"], ["ax+1"]),
     (r"\angle ABC", [r"\angle CBA"], [r"\angle BAC"]),
     (r"\angle CAB = 60^\circ", [r"\angle BAC = 60^\circ", "60"], [r"\angle ACB = 60^\circ"]),
@@ -79,12 +84,13 @@ def test_a_product_in_the_prompt_changes_no_score():
         ("List the values from least to greatest.", 0),
         ("Give the least, the middle and the largest one, respectively.", 0),
         ("Find all radii if the areas are 3 and 4, respectively.", 1),
+        ("We list the divisors in increasing order. Find all n with two of them.", 1),
         ("Find the first three terms of the sequence.", 0),
         ("Three numbers are in increasing order. Find all values of the first.", 1),
     ],
 )
 def test_a_list_has_the_order_that_the_prompt_requests(prompt, expected):
-    check_rewards(1, "1, 2, 4", format_boxes("1,2,4"), prompt)
+    check_rewards(1, "1, 2, 4", format_boxes("1,2,4", "x=1 or x=2 or x=4", r"\{1, 2, 4\}"), prompt)
     check_rewards(expected, "1, 2, 4", format_boxes("4, 2, 1"), prompt)
 
 

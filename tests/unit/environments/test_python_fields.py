@@ -25,6 +25,7 @@ LEETCODE = {
     "test": "def check(candidate):\n    assert candidate(n = -3) == -6\n",
     "input_output": [{"input": "n = -3", "output": "-6"}],
 }
+TEST = "def test_double():\n    {}"
 FUNCTION = "def double(n):\n    return 2 * {}"
 METHOD = "class Solution:\n    def double(self, n):\n        return 2 * {}"
 SCRIPT = "n = int(input())\nprint(2 * {})"
@@ -48,6 +49,15 @@ def environment():
         (CASES | {"verification_info": {"language": "python", "test_cases": EXTRA_CASES}}, SCRIPT),
         (CASES | {"inputs": ["-3"], "outputs": ["-6"]}, SCRIPT),
         (LEETCODE, METHOD),
+        (HUMAN_EVAL | {"hidden_tests": ["assert candidate(-3) == -6"]}, FUNCTION),
+        (
+            {"question": "?", "tests": TEST.format(EXTRA), "visible_tests": TEST.format(BASE)},
+            FUNCTION,
+        ),
+        (
+            CASES | {"official_tests": EXTRA_CASES, "train_test": "train", "examples": ["1 -> 2"]},
+            SCRIPT,
+        ),
     ],
 )
 def test_a_program_must_pass_the_tests_of_every_field(environment, row, program):
@@ -61,9 +71,10 @@ def test_a_program_must_pass_the_tests_of_every_field(environment, row, program)
     [
         (HUMAN_EVAL | {"plus_input": [[-3]]}, "plus_input"),
         (HUMAN_EVAL | {"test_cases": EXTRA_CASES}, "test_cases"),
-        (MBPP | {"extra_tests": "See the wiki."}, "extra_tests"),
+        (MBPP | {"extra_tests": "We assert nothing here."}, "extra_tests"),
         (CASES | {"unit_tests": [EXTRA]}, "unit_tests"),
         (CASES | {"hidden_tests": [{"stdin": "-3"}]}, "hidden_tests"),
+        ({"question": "?", "test": f"N = 1\n{TEST.format(BASE)}", "my_tests": "N = 2 == 2"}, "`N`"),
         (CASES | {"figure": "1.png"}, "figure"),
     ],
 )

@@ -87,14 +87,14 @@ def score_turns(policy, environment, turns, tool=None, stop=(), reported_score=N
         ("<think></think>", "tool", ["<think>a!", "7"], "x", "7"),
     ],
 )
-@pytest.mark.parametrize("end", ["<end>", "\nQ:"])
+@pytest.mark.parametrize("end", ["<end>", "\nQ:", "<start>user"])
 def test_the_last_delimiter_outside_the_tool_s_output_decides(
     monkeypatch, template_end, role, turns, output, expected, end
 ):
     tool, environment = EchoTool(role, output), RecordingEnvironment()
     monkeypatch.setattr(episodes, "load_tool", lambda _: tool)
     policy = create_chat_policy(TEMPLATE + template_end)
-    score_turns(policy, environment, [*turns[:-1], turns[-1] + end], tool, ("\nQ:",))
+    score_turns(policy, environment, [*turns[:-1], turns[-1] + end], tool, ("\nQ:", "<start>user"))
     assert environment.texts[1] == expected
 
 

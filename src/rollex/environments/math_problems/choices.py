@@ -13,17 +13,20 @@ from rollex.environments.math_problems.references import (
     parse_reference,
     read_reference,
 )
-from rollex.environments.problem_files import Row, UnsolvableRowError
+from rollex.environments.problem_files import ProblemFileError, Row, UnsolvableRowError
 
 _LIST_FIELD = re.compile(
     r"(?:(?:answer|multiple|mc|question|labell?ed)_?)?(?:choice|option|candidate|alternative)s?"
     r"(?:_list|_texts?)?|endings"
 )
-_COLUMN = re.compile(r"(?:(?:choice|option|answer)[_ ]?|op)([a-j0-9])|([a-j])")
+_CHOICE_QUESTION = re.compile(r"(?i)\b(?:which|following|choose|select)\b")
+_COLUMN = re.compile(r"(?:(?:choice|option|answer)[_ ]?|op(?=\D))([a-j0-9])|([a-j])")
 # They give no position, so the correct choice would have a fixed one.
 _UNORDERED_FIELD = re.compile(r"(?:distractor|(?:incorrect|wrong)[_ ]answer)s?(?:[_ ]?\d)?")
 _LABEL = re.compile(r"\s*\(?([A-Za-z])(?: ?\)|[.:](?!\w\.))\s*")
 _LETTER = re.compile(r"\(?([A-Za-z0-9])[).]?")
+_QUANTITY = re.compile(r"[^\d-]*?(-?\d+(?:\.\d+)?)\D*(?:\^\{?[23]\}?\D*)?")
+_MAX_FEW_CHOICE_COUNT = 5
 _INSTRUCTION = "Answer with the letter of the correct choice."
 
 
@@ -64,10 +67,16 @@ def add_choices(row: Row, question: str, answer: object, *, can_extend: bool) ->
 
 def _read_choices(row: Row, question: str, answer: object) -> _Choices | None:
     fields = {name: value for name, value in row.items() if value not in (None, "", [], {})}
+    is_selection = bool(_CHOICE_QUESTION.search(question))
     for name, value in fields.items():
-        if _UNORDERED_FIELD.fullmatch(name) and not is_contained(value, question):
+        if is_selection and _UNORDERED_FIELD.fullmatch(name) and not is_contained(value, question):
             raise ValueError(f"the prompt lacks the choice in {name}; list the choices in it")
-    if name := next(filter(_LIST_FIELD.fullmatch, fields), ""):
+    names = [
+        name
+        for name, value in fields.items()
+        if _LIST_FIELD.fullmatch(name) and not _is_metadata(name, value, answer, is_selection)
+    ]
+    if name := next(iter(names), ""):
         items, labels = _split_choices(name, fields[name])
     elif columns := _find_columns(fields, question, answer):
         name, labels = ", ".join(columns), [*columns.values()]
@@ -85,6 +94,21 @@ def _read_choices(row: Row, question: str, answer: object) -> _Choices | None:
     return _Choices(name, texts, labels)
 
 
+def _is_metadata(name: str, value: object, answer: object, is_selection: bool) -> bool:
+    """`options` may be settings, and `candidates` the outputs of a model."""
+    if isinstance(value, dict):
+        return all(isinstance(item, bool) for item in value.values()) or not (
+            is_selection
+            or "text" in value
+            or all(len(str(key)) < 4 for key in value)
+            or "choice" in name
+        )
+    if "candidate" not in name or not isinstance(value, list) or is_selection:
+        return False
+    is_position = type(answer) is int and 0 <= answer <= len(value)
+    return not (is_position or str(answer) in [*map(str, value), *ascii_uppercase])
+
+
 def _find_columns(fields: Row, question: str, answer: object) -> dict[str, str]:
     """Return the label of each field that has one choice, such as `option_a` or `A`."""
     matches = {name: match for name in sorted(fields) if (match := _COLUMN.fullmatch(name))}
@@ -93,6 +117,7 @@ def _find_columns(fields: Row, question: str, answer: object) -> dict[str, str]:
     # Fields such as `a` and `b` may also be the numbers from which the question was generated.
     values = [fields[name] for name in matches]
     are_texts = len(values) > 2 and all(isinstance(value, str) for value in values)
+    are_texts &= answer in values or (type(answer) is int and 0 <= answer <= len(values) > 3)
     is_label = str(answer).strip("() ") in labels.values()
     are_choices = has_prefix or is_label or (are_texts and not is_contained(values, question))
     return labels if are_choices and len(labels) > 1 else {}
@@ -138,10 +163,18 @@ def _find_answer(choices: _Choices, answer: object) -> tuple[int, bool]:
     elif (label := _LABEL.match(text)) and text[label.end() :] in choices.texts:
         by_label.add(choices.texts.index(text[label.end() :]))
     by_value = {i for i, each in enumerate(choices.texts) if each.strip("$") == text.strip("$")}
+    if not by_value and isinstance(answer, int | float) and not labels[0].isdigit():
+        numbers = map(_QUANTITY.fullmatch, choices.texts)
+        by_value = {i for i, each in enumerate(numbers) if each and float(each[1]) == answer}
     if len(indexes := by_label | by_value) == 1:
         return indexes.pop(), bool(by_value)
     if indexes:
         raise UnsolvableRowError(f"the answer {answer!r} names several of {choices.field_name}")
+    # With so many choices, too few rows would be malformed for the file to be refused.
+    if answer == len(labels) > _MAX_FEW_CHOICE_COUNT:
+        raise ProblemFileError(
+            f"the answer {answer} counts {choices.field_name} from 1; expected 0"
+        )
     raise ValueError(
         f"the answer {answer!r:.60} is none of {choices.field_name}; expected the text of one, "
         "its letter, or its index as an integer from 0"

@@ -33,6 +33,7 @@ _CHOICE = re.compile(r"\( ?([A-Za-z]) ?\)|([A-Za-z])\)?")
 _EQUALS = re.compile(r"(?<![<>!])=|\\approx")
 _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
+_ITEM_NAME = re.compile(r"(?<![^ ,])([a-zA-Z])(?:_\{?\d+\}?)? ?= ?")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
 _BRACKETED_SUM = re.compile(r"(?<![a-z]{2})\([^()]*[\w}] ?[-+][^()]*\)(?! ?/)")
@@ -74,6 +75,12 @@ class _Comparison:
         if choice := prompts.split_listed_choice(actual.text, self._prompt):
             is_label = re.fullmatch(r"\(?[A-Z]\)?", values[0].text)
             actual = self._parse(choice[0] if is_label else choice[1])
+        if (
+            values[0].text.startswith("(")
+            and "(" not in self._text[:2]
+            and prompts.is_order_requested(self._prompt)
+        ):
+            actual = self._parse(_format_sequence(actual.text))
         # Beside a choice's value, a lower-case letter is a variable and no label.
         if len(values) == 3 and re.fullmatch("[a-z]", actual.text):
             values = values[:1]
@@ -129,7 +136,8 @@ class _Comparison:
         if normalize_text(expected.text) == normalize_text(actual.text):
             return True
         has_one_name = not (expected.name and actual.name) or expected.name == actual.name
-        if (is_same := compare_sequences(*map(_remove_name, (expected, actual)))) is not None:
+        is_same = compare_sequences(_remove_name(expected), _remove_name(actual), self._are_equal)
+        if is_same is not None:
             return is_same and has_one_name
         if _EVENT.fullmatch(name := normalize_text(actual.name)):
             events = set(filter(_EVENT.fullmatch, map(normalize_text, self._formulas)))
@@ -274,6 +282,12 @@ class _Comparison:
         timeout_s = _COMPARISON_TIMEOUT_S if has_alarm else None
         is_alike = len(first) == len(second)
         return is_alike and compare_expressions(first, second, timeout_s, self._prompt)
+
+
+def _format_sequence(text: str) -> str:
+    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list with the same order."""
+    text = re.sub(r"^\\\{(.*)\\\}$", r"\1", re.sub(r",? (?:or|and) ", ", ", text))
+    return _ITEM_NAME.sub("", text) if len(set(_ITEM_NAME.findall(text))) == 1 else text
 
 
 def _split_alternatives(text: str) -> list[str]:

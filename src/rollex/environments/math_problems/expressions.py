@@ -21,7 +21,7 @@ from sympy.core.function import AppliedUndef
 from sympy.core.relational import Relational
 
 from rollex.environments.math_problems.parser import DECIMAL, normalize_expression, parse_expression
-from rollex.environments.math_problems.prompts import list_formulas
+from rollex.environments.math_problems.prompts import list_formulas, list_function_names
 
 # Irrational values are equal if their difference vanishes at this precision.
 _PRECISION_DIGITS = 600
@@ -33,6 +33,7 @@ _FLOAT_ERROR = sympy.Rational(1, 10**15)
 _CONJUNCTION = re.compile(r"(?<![\\a-zA-Z])(?:and|or)(?![a-zA-Z])")
 _INEQUALITY_SIGN = re.compile(r"[<>≠]|\\(?:[lgn]eq?|[lg]t)(?![a-z])")
 _NAMING_FORMULA = re.compile(r"(?=.*(?<![\\a-zA-Z])[a-zA-Z])(?!.*\\(?:sum|prod|int))[^=<>!]{1,60}")
+_BARE_NAME = re.compile(r"(?:\\[a-zA-Z]+|[a-zA-Z]) ?\(|(\\[a-zA-Z]+|[a-zA-Z])")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
 _NAMES = (sympy.Symbol, AppliedUndef)
 _OPERATORS = (sympy.Integral, sympy.Limit, sympy.Sum, sympy.Product, sympy.Derivative)
@@ -79,7 +80,9 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], prompt: st
     if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
-    terms = [parse_expression(text, is_real, prompt) for text in texts]
+    # A letter that either side has without an argument is a variable.
+    function_names = list_function_names(prompt).difference(_BARE_NAME.findall(" ".join(texts)))
+    terms = [parse_expression(text, is_real, function_names) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
     comparison = _Comparison(texts, prompt, is_real)
     if len(expected) == 1:
@@ -234,7 +237,7 @@ class _Comparison:
             # The parser raises `Exception` for text that is no expression.
             with contextlib.suppress(Exception):
                 expression = parse_expression(
-                    normalize_expression(text), self._is_real, self._prompt
+                    normalize_expression(text), self._is_real, list_function_names(self._prompt)
                 )
                 expressions.append(expression.doit())
         return expressions

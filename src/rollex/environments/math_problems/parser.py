@@ -7,13 +7,12 @@ import sympy
 from latex2sympy2_extended import NormalizationConfig, normalize_latex
 from latex2sympy2_extended.latex2sympy2 import ConversionConfig, _Latex2Sympy
 
-from rollex.environments.math_problems.prompts import list_function_names
-
 DECIMAL = re.compile(r"\d*\.\d+")
 
 # Its removal of units would also turn `2ab` into 2.
 _NORMALIZATION = NormalizationConfig(units=False, malformed_operators=True, boxed="none")
 _CONVERSION = ConversionConfig(lowercase_symbols=False)
+_ARITHMETIC = re.compile(r"[-+*/^\d]|\\(?:frac|cdot|times|sqrt)")
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
@@ -30,7 +29,9 @@ _REWRITES = [
         ),
         (
             r"(?<![\w\\{])(?:II+|I[VX]|X*VI+|X+I+[VX]?|X+V)(?![\w(])",
-            lambda match: _format_name("numeral", match[0]),
+            lambda match: (
+                match[0] if _ARITHMETIC.search(match.string) else _format_name("numeral", match[0])
+            ),
         ),
         # The parser reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
         (r"(?<!\\)I", r"\\iota "),
@@ -51,11 +52,20 @@ _BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
 
 class _Parser(_Latex2Sympy):  # type: ignore[misc]
     function_names: frozenset[str] = frozenset()
+    _applied_name = ""
+
+    def convert_comp(self, comp: Any) -> Any:
+        """A function applies to the group after its name, before that group's exponent does."""
+        name, self._applied_name = self._applied_name, ""
+        value = super().convert_comp(comp)
+        return sympy.Function(name)(value.doit()) if name else value
 
     def handle_gcd_lcm(self, f: str, args: Any) -> Any:
         """The base class takes those of polynomials, by which `gcd(m, n)` is 1."""
         if all(argument.is_number for argument in args):
             return super().handle_gcd_lcm(f, args)
+        if f == "lcm" and len(args) == 2:
+            return args[0] * args[1] / self.handle_gcd_lcm("gcd", args)
         return sympy.Function(f)(
             *sorted((each.doit() for each in args), key=sympy.default_sort_key)
         )
@@ -64,7 +74,8 @@ class _Parser(_Latex2Sympy):  # type: ignore[misc]
         """The base class adds the adjacent numbers of `2(3)`, and multiplies in `f(x + 1)`."""
         name, *following = (each.getText() for each in arr[i : i + 2])
         if name in self.function_names and following and following[0].startswith("("):
-            value = sympy.Function(name)(self.convert_postfix(arr[i + 1]).doit())
+            self._applied_name = name
+            value = self.convert_postfix(arr[i + 1])
             return value * self.convert_postfix_list(arr, i + 2) if arr[i + 2 :] else value
         factor = super().convert_postfix_list(arr, i)
         is_rational = i > 0 and isinstance(factor, sympy.Rational)
@@ -90,7 +101,7 @@ def _format_name(kind: str, name: str) -> str:
     return rf"\text{{{kind}}}_{{{int.from_bytes(name.encode())}}}"
 
 
-def parse_expression(text: str, is_real: bool, prompt: str = "") -> Any:
+def parse_expression(text: str, is_real: bool, function_names: frozenset[str] = frozenset()) -> Any:
     """Decimals become fractions, so that no arithmetic rounds them."""
 
     def format_fraction(match: re.Match[str]) -> str:
@@ -100,7 +111,7 @@ def parse_expression(text: str, is_real: bool, prompt: str = "") -> Any:
     text = re.sub(r"(\d*\.\d+|\d+) ?\\%", r"{(\1 \\cdot 0.01)}", text)
     text = re.sub(r"(?<=[\d.])E([-+]?\d+)", r" \\cdot 10^{\1}", text)
     parser = _Parser(is_real=is_real, config=_CONVERSION)
-    parser.function_names = list_function_names(prompt)
+    parser.function_names = function_names
     return parser.parse(DECIMAL.sub(format_fraction, _expand_signs(text)))
 
 

@@ -25,7 +25,7 @@ _ORDER_REQUEST = re.compile(
     | (?:find|give|state|what\ are) \b(?!\ all\b)[^.?!]{0,120}? ,\ respectively(?=[.?]) )\b"""
 )
 _PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
-_VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|what)\b")
+_VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|what|how)\b")
 _FORM_REQUEST = re.compile(r"(?i)\s*(expand|factor)(?:i[sz]e)?\b")
 # After a number, a percent sign belongs to the problem's data.
 _PERCENT_REQUEST = re.compile(r"(?i)(?<![\d\\])(?<!\d )(?:\bper ?cent|\\?%)")
@@ -70,7 +70,9 @@ def is_percentage_requested(prompt: str) -> bool:
 
 
 def is_order_requested(prompt: str) -> bool:
-    return _ORDER_REQUEST.search(prompt) is not None
+    """A request before the last question is part of a definition."""
+    matches = _ORDER_REQUEST.finditer(prompt)
+    return any(not _VALUE_REQUEST.search(prompt, match.end()) for match in matches)
 
 
 def is_proof_requested(prompt: str) -> bool:

@@ -1,6 +1,7 @@
 """Compares the notations whose adjacent parts are no factors, and which SymPy would multiply."""
 
 import re
+from collections.abc import Callable
 from fractions import Fraction
 
 from rollex.environments.math_problems.notation import normalize_text
@@ -19,7 +20,9 @@ _CONGRUENCE = re.compile(
 )
 
 
-def compare_sequences(reference: str, answer: str) -> bool | None:
+def compare_sequences(
+    reference: str, answer: str, are_equal: Callable[[str, str], bool]
+) -> bool | None:
     """Return None unless a text lists statements, is a compound quantity, or is a congruence."""
     if _STATEMENTS.fullmatch(reference) and (reference.count("(") > 1 or answer.count("(") > 1):
         is_list = _STATEMENTS.fullmatch(answer) or _BARE_STATEMENTS.fullmatch(answer)
@@ -33,7 +36,8 @@ def compare_sequences(reference: str, answer: str) -> bool | None:
     if not (expected and actual):
         return None
     keys = ["residue", "modulus"] + ["name"] * bool(expected["name"] and actual["name"])
-    return all(normalize_text(expected[key]) == normalize_text(actual[key]) for key in keys)
+    pairs = [(expected[key], actual[key]) for key in keys]
+    return all(normalize_text(a) == normalize_text(b) or are_equal(a, b) for a, b in pairs)
 
 
 def _list_labels(text: str) -> list[str]:

@@ -26,7 +26,11 @@ from rollex.environments.python_problems.rows import (
     get_solution,
     parse_script_row,
 )
-from rollex.environments.python_problems.source_tests import find_entry_point, read_source_tests
+from rollex.environments.python_problems.source_tests import (
+    find_entry_point,
+    join_sources,
+    read_source_tests,
+)
 from rollex.environments.python_problems.statements import allows_any_case, find_allowed_errors
 from rollex.environments.python_problems.syntax import has_bare_return, list_statements
 from rollex.protocol.run import Problem
@@ -83,7 +87,8 @@ def parse_row(
         )
         names = [reference.function_name] if reference.function_name else []
     elif tests.sources:
-        source = normalize_line_breaks("\n".join(tests.sources))
+        join = join_sources if rules_version >= 4 else "\n".join
+        source = normalize_line_breaks(join(tests.sources))
         solution = "".join(solutions[:1])
         if entry_point := find_entry_point(bare_text, source):
             fields = {"prompt": bare_text, "entry_point": entry_point, "test": source}

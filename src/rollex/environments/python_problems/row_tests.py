@@ -26,6 +26,7 @@ _OTHER_TEST_FIELD = re.compile(
 # EvalPlus computes their results with the solution, after conversions that the row does not state.
 _INPUT_FIELD = re.compile(r"(?:base|plus|tests?|extra|hidden)_inputs?")
 _SOURCE_FIELDS = ("functional", "pytest", "assert_case")
+_ASSERTION = re.compile(r"assert|raise|==|\bdef \w+\(")
 _MAX_DEPTH = 8
 _MAX_UNPACKED_BYTES = 2**30
 _JSON_START = re.compile(r'\s*(?:[\[{]|"(?!"")|null\s*\Z)')
@@ -137,11 +138,18 @@ def list_test_fields(row: Row, *, includes_other_fields: bool) -> list[str]:
                 "as those of EvalPlus on the Hugging Face Hub do"
             )
         is_table = name == "inputs" and isinstance(fields.get("outputs"), list)
-        # Examples that are text belong to the prompt.
-        is_prose = name == "examples" and isinstance(value, str)
-        if is_table or (_OTHER_TEST_FIELD.fullmatch(name.lower()) and not is_prose):
+        if is_table or (_OTHER_TEST_FIELD.fullmatch(name.lower()) and not _is_prose(value)):
             names.append(name)
     return names
+
+
+def _is_prose(value: object) -> bool:
+    """Whether `value` is a label or a description, and neither data nor source that asserts."""
+    if isinstance(value, list):
+        return all(map(_is_prose, value))
+    return isinstance(value, str) and not (
+        _JSON_START.match(value) or _PACKED.fullmatch(value) or _ASSERTION.search(value)
+    )
 
 
 def has_test_fields(row: Row) -> bool:

@@ -92,7 +92,7 @@ def parse_human_eval_row(row: Row, other_tests: Sequence[str] = ()) -> tuple[str
         raise ValueError("test does not define check(candidate)")
     # Tests may call the prompt's helper functions, and must get them unmodified.
     tests = f"_candidate = {name}\n{prompt}\n{name} = _candidate\n{test}\ncheck({name})\n"
-    tests += "".join(f"{source}\n" for source in other_tests)
+    tests += "".join(f"candidate = {name}\n{source}\n" for source in other_tests)
     return prompt, Reference(prompt, hoist_future_imports(tests), [name])
 
 

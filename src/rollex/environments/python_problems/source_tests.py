@@ -7,9 +7,15 @@ from rollex.environments.problem_files import UnsolvableRowError
 from rollex.environments.python_problems.prelude import build_imports
 from rollex.environments.python_problems.reference import Reference, hoist_future_imports
 from rollex.environments.python_problems.rows import bind_tests, parse_source
-from rollex.environments.python_problems.syntax import list_free_names, list_statements
+from rollex.environments.python_problems.syntax import (
+    Definition,
+    list_free_names,
+    list_names,
+    list_statements,
+)
 
 _MODULE_NAME = "solution"
+_DEFERRED_NAME = re.compile(r"test|check$|\w*Test")
 # They would observe the tests' process, or need files.
 _UNSUPPORTED_FIXTURE = re.compile(r"cap(?:sys|fd|log)|monkeypatch|mocker|tmp_?(?:path|dir)|request")
 # LeetCodeDataset's tests use these without defining them. The classes belong to the tests, since
@@ -51,6 +57,38 @@ def find_entry_point(prompt: str, tests: str) -> str | None:
         return None
     nodes = [statement for statement, _ in list_statements(prompt)]
     return next((node.name for node in reversed(nodes) if isinstance(node, ast.FunctionDef)), None)
+
+
+def join_sources(sources: list[str]) -> str:
+    """Join the sources of a row's fields, so that none replaces a definition of another."""
+    if len(sources) < 2:
+        return "".join(sources)
+    modules = [list_statements(source) for source in sources]
+    bindings = [
+        {name: text for statement, text in module for name in _list_defined_names(statement)}
+        for module in modules
+    ]
+    # The statements of a script have run before the next source rebinds their names.
+    if not any(_DEFERRED_NAME.match(name) for names in bindings for name in names):
+        return "\n".join(sources)
+    parts, earlier = [], dict[str, str]()
+    for index, (source, names) in enumerate(zip(sources, bindings, strict=True)):
+        for name in [name for name, text in names.items() if earlier.get(name, text) != text]:
+            if not re.match(
+                rf"(?ms)(?!.*fixture)(?:@.*)?^(?:def test|class (?:Test|{name}\(.*Case))",
+                names[name],
+            ):
+                raise UnsolvableRowError(f"two fields with tests define `{name}` differently")
+            source = re.sub(rf"(?<![.\w]){name}(?= ?[(:)])", f"{name}_{index}_", source)
+        parts.append(source)
+        earlier = names | earlier
+    return "\n".join(parts)
+
+
+def _list_defined_names(statement: ast.stmt) -> list[str]:
+    if isinstance(statement, Definition):
+        return [statement.name]
+    return sorted(list_names(statement.targets)) if isinstance(statement, ast.Assign) else []
 
 
 def read_source_tests(source: str, solution: str) -> Reference:

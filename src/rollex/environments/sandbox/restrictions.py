@@ -26,7 +26,7 @@ _ALLOWED_SYSTEM_CALLS = """
     pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
     rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
     stat lstat restart_syscall exit exit_group wait4
-    dup dup2 dup3 readv writev clock_getres getrusage select pselect6 poll ppoll
+    dup dup2 dup3 readv writev clock_getres select pselect6 poll ppoll
     alarm setitimer getitimer sigaltstack
     set_robust_list rseq sched_yield sched_getaffinity
 """
