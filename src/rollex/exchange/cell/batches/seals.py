@@ -29,6 +29,7 @@ from rollex.exchange.cell.lifecycle import (
     consume_members,
     verify_samples,
 )
+from rollex.exchange.cell.retention.disk_space import record_consumed_sizes
 from rollex.exchange.cell.scheduling.admission import count_excess_waiting_samples
 from rollex.exchange.cell.scheduling.leases import discard_sample
 from rollex.exchange.cell.scheduling.state import Group
@@ -260,6 +261,7 @@ def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int])
         record_signal(state, group, members, batch)
     consume_members(state, parts, samples)
     credit_samples(state, samples)
+    record_consumed_sizes(state, samples)
 
 
 def _add_members(state: CellState, batch: BatchContents, samples: list[Sample]) -> None:

@@ -1,13 +1,20 @@
 """A cell's share of `disk_limit_mb`: what is free for leases, and what a checkpoint would free."""
 
+import math
+
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CONSUMED, LEASED
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import CellDiskUse
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
+from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 
 # Records are never deleted, so the archiver reduces them beyond this share.
 RECORD_SHARE_OF_BLOBS = 0.25
+# Each batch moves `mean_consumed_size` by this weight per sample, of which it measures so many.
+_SIZE_WEIGHT, _MEASURED_SAMPLE_COUNT = 1 / 512, 64
+# New samples may be this much larger than the consumed ones before a step's estimate ignores it.
+_MAX_SIZE_GROWTH = 1.5
 
 
 def get_blob_limit_bytes(settings: RunSettings) -> float:
@@ -55,14 +62,28 @@ def count_record_bytes(state: CellState) -> int:
 
 
 def estimate_step_bytes(state: CellState) -> float:
-    return state.settings.min_batch_samples * state.retention.mean_payload_size
+    return state.settings.min_batch_samples * _estimate_trained_size(state)
+
+
+def record_consumed_sizes(state: CellState, samples: list[Sample]) -> None:
+    if measured := samples[:: len(samples) // _MEASURED_SAMPLE_COUNT + 1]:
+        retention = state.retention
+        size = sum(sample.payload_size for sample in measured) / len(measured)
+        weight = min(1.0, _SIZE_WEIGHT * len(samples)) if retention.mean_consumed_size else 1.0
+        retention.mean_consumed_size += weight * (size - retention.mean_consumed_size)
+
+
+def _estimate_trained_size(state: CellState) -> float:
+    """The learner is refused on this estimate, so payloads that are never trained on are capped."""
+    retention = state.retention
+    max_size = _MAX_SIZE_GROWTH * retention.mean_consumed_size or math.inf
+    return min(retention.mean_payload_size, max_size)
 
 
 def estimate_sealed_bytes(state: CellState) -> float:
-    return (
-        sum(len(batch.sample_ids) for batch in state.batches.committed_batches.values())
-        * state.retention.mean_payload_size
-    )
+    return sum(
+        len(batch.sample_ids) for batch in state.batches.committed_batches.values()
+    ) * _estimate_trained_size(state)
 
 
 def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
@@ -72,10 +93,8 @@ def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
     reduced_count = retention.reduced_page_count
     if reduced_count < retention.bundled_page_count or reduced_count in retention.archived_pages:
         record_bytes = min(record_bytes, get_blob_limit_bytes(settings) * RECORD_SHARE_OF_BLOBS)
-    return (
-        record_bytes
-        + settings.min_batch_samples / state.cell_count * state.retention.mean_payload_size
-    )
+    size = _estimate_trained_size(state) if retention.mean_consumed_size else 0.0
+    return record_bytes + settings.min_batch_samples / state.cell_count * size
 
 
 def is_checkpoint_due(state: CellState, route_bytes: int = 0, added_bytes: int = 0) -> bool:

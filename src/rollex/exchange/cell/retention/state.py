@@ -41,3 +41,5 @@ class RetentionState(Struct):
     evidence_payload_bytes: int = 0
     # In cell 0, under `disk_limit_mb`.
     file_use: FileUse = field(default_factory=FileUse)
+    # A moving average of consumed payloads, which a rejected one cannot raise. 0 before the first.
+    mean_consumed_size: float = 0.0
