@@ -73,12 +73,20 @@ class CellLink:
         self._timeout_s, self._timeout_changed_at = CALL_TIMEOUT_S, 0.0
         # Calls that were answered after their timeout, since any cell's samples were last sealed.
         self._late_answer_count = 0
+        self._count_tasks: dict[bool, asyncio.Task[int]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def count_ready_samples(self, allow_partial: bool = False) -> int:
-        query = CountReadySamples(self._epoch, 0, allow_partial)
-        self.unclaimed = await self._call(lambda: self._ledger.query(query)) or SampleCounts()
-        return self.unclaimed.ready_count
+        """The call and its timeout outlast a cancelled caller, and the next caller shares them."""
+
+        async def update_counts() -> int:
+            query = CountReadySamples(self._epoch, 0, allow_partial)
+            self.unclaimed = await self._call(lambda: self._ledger.query(query)) or SampleCounts()
+            return self.unclaimed.ready_count
+
+        if (task := self._count_tasks.get(allow_partial)) is None or task.done():
+            task = self._count_tasks[allow_partial] = self._start_task(update_counts())
+        return await asyncio.shield(task)
 
     async def claim_samples(self, command: ClaimSamples) -> list[SampleRecord]:
         command = replace(command, claim_index=next(self._claim_indexes))

@@ -1,6 +1,7 @@
 """A learner of two cells, whose calls are answered only after the timeout."""
 
 import asyncio
+import contextlib
 import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -13,6 +14,7 @@ from rollex.protocol.batches import BatchId, ClaimedSamples, PreparedPart, Sampl
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL, get_sample_cell_index
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, SealRequest
 from tests.simulation.world import World
+from tests.support.known_issues import mark_known_issue
 from tests.support.virtual_time import VirtualLoop
 
 
@@ -81,6 +83,38 @@ def test_timeout_shrinks_again_once_another_cell_is_fast():
     assert any(1 in indexes for _, indexes in seals)
     times_s = [time_s for time_s, _ in seals if time_s > 800]
     assert max(b - a for a, b in itertools.pairwise(times_s)) < CALL_TIMEOUT_S + 0.5
+
+
+@mark_known_issue("each batch waits in turn for the slow cell's claim and prepare")
+def test_cell_that_answers_within_the_timeout_does_not_slow_the_others():
+    slow_count, cut_off_count = (
+        len(simulate_seals([lambda _: 0.01, lambda _, delay_s=delay_s: delay_s], 300))
+        for delay_s in (1.5, 1000)
+    )
+    assert slow_count >= 0.5 * cut_off_count
+
+
+@pytest.mark.parametrize("latency_s", [1.5, 1000])
+def test_caller_that_cancels_each_count_early_still_gets_one(latency_s):
+    async def query(request, **_options):
+        await asyncio.sleep(latency_s)
+        return SampleCounts(1)
+
+    async def count_with_timeouts():
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(1):
+                    return await link.count_ready_samples()
+
+    world = World(seed=0)
+    world.ms_per_tick = 1
+    loop = VirtualLoop(world)
+    clients = SimpleNamespace(ledger=SimpleNamespace(query=query), blobs=None)
+    link = CellLink(1, clients, None, 1, AsyncMock(return_value=[0]), AsyncMock())
+    task = loop.create_task(count_with_timeouts())
+    world.run_for(5000)
+    assert task.done() and task.result() == (latency_s < CALL_TIMEOUT_S)
+    loop.close()
 
 
 def test_concurrent_calls_in_one_outage_do_not_raise_the_timeout():
