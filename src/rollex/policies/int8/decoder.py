@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from statistics import fmean
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ class _Sequence:
     input_ids: list[int]
     max_length: int
     position_count: int
+    prompt_length: int
     # The positions before `input_ids`, and how many of those the current version has processed.
     cached_count: int = 0
     processed_count: int = 0
@@ -68,7 +70,9 @@ class Int8Decoder:
         prompt_ids, max_length = self._text.encode_request(request)
         position_count = len(prompt_ids) + max_length - 1
         self._engine.check_length(position_count)
-        self._sequences[sequence_id] = _Sequence(request, prompt_ids, max_length, position_count)
+        self._sequences[sequence_id] = _Sequence(
+            request, prompt_ids, max_length, position_count, len(prompt_ids)
+        )
         self._admit_sequences()
 
     def limit_sequence(
@@ -99,8 +103,14 @@ class Int8Decoder:
         if not counts:
             return None
         capacity = self._engine.page_count * len(counts) // sum(counts)
-        batch_size = self._engine.times.estimate_batch_size() if self._adapts_to_speed else None
-        return min(capacity, batch_size or capacity)
+        if not self._adapts_to_speed:
+            return capacity
+        times, sequences = self._engine.times, self._sequences.values()
+        prompt_limit = times.estimate_prompt_limit(
+            fmean(each.prompt_length for each in sequences),
+            fmean(each.position_count + 1 - each.prompt_length for each in sequences),
+        )
+        return min(capacity, times.estimate_batch_size() or capacity, prompt_limit or capacity)
 
     def decode_step(self) -> dict[int, Generation]:
         chunks, sampled = self._take_chunks()
@@ -123,6 +133,7 @@ class Int8Decoder:
                 sequence.has_ended_turn = True
                 if not sequence.request.is_episode:
                     self.remove_sequence(sequence_id)
+        self._engine.times.record_tokens(len(sampled), len(generations))
         if any(sequence.can_advance for sequence in self._sequences.values()):
             self._engine.check_hardware(
                 _FINAL_CHECK_TIME_SHARE if generations else _CHECK_TIME_SHARE

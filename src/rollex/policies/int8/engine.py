@@ -94,6 +94,8 @@ class Int8Engine:
         self._unchecked_s += duration_s
         if len(results) == len(chunks) == len(step.token_ids):
             self.times.record_decoding_step(len(chunks), duration_s)
+        else:
+            self.times.record_prefill_step(len(step.token_ids), duration_s)
         return results[:, 0], compute_log_probabilities(results)
 
     def check_hardware(self, max_time_share: float | None = None) -> None:

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -101,6 +102,30 @@ def test_sequences_wait_in_order_for_memory(use_devices):
         decoder.add_sequence(3, replace(REQUESTS[0], prompt="a " * 400))
     decoder.remove_sequence(0)
     assert decoder.list_waiting_ids() == []
+
+
+@pytest.mark.parametrize(("prompt_length", "is_limited"), [(400, True), (2, False)])
+def test_long_prompts_lower_the_batch(use_devices, monkeypatch, prompt_length, is_limited):
+    """A step takes 10 ms, and 1 ms for each row."""
+
+    def compute_step(step, draws):
+        clock.time_s += 0.01 + 0.001 * len(step.token_ids)
+        return compute(step, draws)
+
+    policy, [weights, *_] = start_policy(use_devices, stop_ids=(), page_count=128)
+    clock, backend = SimpleNamespace(time_s=0.0), policy._get_engine()._get_backend()
+    compute = backend.compute_step
+    monkeypatch.setattr(backend, "compute_step", compute_step)
+    timer = SimpleNamespace(perf_counter=lambda: clock.time_s)
+    monkeypatch.setattr("rollex.policies.int8.engine.time", timer)
+    decoder = policy.create_decoder()
+    decoder.load_weights(weights)
+    request = replace(REQUESTS[0], prompt="a " * prompt_length, sampling=SamplingParameters(4))
+    for index in range(8):
+        decoder.add_sequence(index, request)
+    for _ in range(3):
+        decoder.decode_step()
+    assert decoder.estimate_capacity() == 1 if is_limited else decoder.estimate_capacity() >= 8
 
 
 def test_any_change_is_a_mismatch(use_devices):
