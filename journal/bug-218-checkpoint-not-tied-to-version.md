@@ -10,6 +10,8 @@
 
 [Restart checks](restart-checks.md) has the options that were rejected, and what remains unchecked.
 
+**Open.** A user's own loop that checkpoints every version, restores it wrongly and omits `confirm_weights` publishes the wrong model. The client sees only the next version, and a large step is also what a raised learning rate or a deliberate reset gives, so a limit on it would stop honest runs, as [361](bug-361-honest-replay-refused.md) did. Its test is expected to fail.
+
 **Cost.** A kill can replay one more step. A deferred checkpoint in bytes that was held is uploaded inside the next `publish_version`. An inexact replay downloads up to two more versions. Each external checkpoint takes one more query.
 
 **Tests.** tests/integration/learner/test_restart_checks.py. The tests of inexact replay in test_deferred_checkpoints.py recomputed version 1 as 101; they now differ in one element.

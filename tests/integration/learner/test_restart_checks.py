@@ -30,6 +30,7 @@ from tests.integration.learner.test_deferred_checkpoints import (
     take_step,
 )
 from tests.support.cluster import build_trainer_state
+from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until
 
 
@@ -170,6 +171,16 @@ async def test_inexact_replay_may_take_a_step_of_noise(
     with contextlib.suppress(RefusedError):
         await publish_values(harness, [100 + step_length * np.tile([1, -1], 32)])
     assert harness.learner.is_replaying != is_accepted
+
+
+@mark_known_issue("without a replay or `confirm_weights`, the client never sees restored weights")
+async def test_own_loop_that_fails_to_restore_its_latest_checkpoint_is_refused():
+    harness = await create_harness()
+    await publish_values(harness, range(1, 13), b"checkpoint")
+    await harness.restart_learner()
+    with contextlib.suppress(RefusedError):
+        await publish_values(harness, [1])
+    assert await get_versions(harness) == (12, 12)
 
 
 async def test_confirmed_weights_may_differ_only_by_the_rounding_of_an_export():
