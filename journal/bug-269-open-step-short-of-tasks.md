@@ -10,6 +10,8 @@
 
 **Rejected.** Adding tasks in the first step, as the report suggested. Its duration is unknown, so every new run would start with a queue that ages.
 
+**Still open.** A tester of the fix stalled one worker that held 64 of the first step's leases, and that step took up to 92 s. Nothing tells such a worker from one with long samples before the first delivery.
+
 **Cost.** Each cell may fill an overdue step alone, so up to one step's samples per cell can be surplus. At `max_lag = 0` they go stale.
 
 **Tests.** `tests/unit/exchange/test_open_step_progress.py`.

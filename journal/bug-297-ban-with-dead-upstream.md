@@ -6,7 +6,7 @@
 
 **Cause.** The relay dropped the live gateway's refusal when the last upstream did not answer, and continued without a check.
 
-**Fix.** A refusal stands whenever no upstream has accepted.
+**Fix.** A refusal stands whenever no upstream has accepted. A tester of that fix found that a hung upstream still delayed it by 30 s, so each gets 2 s for a token while another answer is possible.
 
 **Cost.** If one cell's gateways are all down, another cell's refusal ends the streams of its workers.
 

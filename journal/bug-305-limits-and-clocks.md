@@ -6,7 +6,7 @@
 
 **Cause.** The loop that applies the limits also synced the count. Any change of month started from 0. `localtime` reads the zone once.
 
-**Fix.** A task of its own saves the count. The files keep the counts of three other months, and an earlier month never lowers the count. Each check reads the zone.
+**Fix.** A task of its own saves the count, and a pause is reported only after a save: the first version of the fix logged it earlier, which an existing test caught. The files keep the counts of three other months, and an earlier month never lowers the count. Each check reads the zone.
 
 **Cost.** The two count files gain an optional field, which earlier releases ignore.
 

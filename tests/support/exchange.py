@@ -12,7 +12,6 @@ from rollex.exchange.cell.batches.whole_claims import describe_whole_claim
 from rollex.exchange.cell.scheduling.tasks import (
     find_task_holder,
     iterate_waiting_groups,
-    rebuild_offer_times,
 )
 from rollex.exchange.cell.scheduling.watches import SESSION_TIMEOUT_MS
 from rollex.exchange.machine import Exchange
@@ -264,7 +263,8 @@ class Harness:
         """Offer the reopened tasks to every worker, as 10 s later, with no other effect of time."""
         for group_id in self.state.scheduling.reopened_group_ids:
             self.state.scheduling.groups[group_id].opened_at_ms -= 10_000
-        rebuild_offer_times(self.state)
+        offer_times = self.state.scheduling.offer_times
+        offer_times[:] = [(time_ms - 10_000, group_id) for time_ms, group_id in offer_times]
 
     def get_sample_state(self, lease):
         return self.state.samples[lease.sample_id].state
@@ -448,6 +448,12 @@ def check_invariants(state):
     assert sorted([*state.scheduling.open_group_ids, *state.scheduling.reopened_group_ids]) == [
         key for key, group in state.scheduling.groups.items() if group.open_task_ids
     ]
+    assert state.scheduling.offered_group_ids.keys() <= state.scheduling.reopened_group_ids.keys()
+    assert {*state.scheduling.offer_times} >= {
+        (state.scheduling.groups[key].opened_at_ms, key)
+        for key in state.scheduling.reopened_group_ids
+        if key not in state.scheduling.offered_group_ids
+    }
     assert list(iterate_waiting_groups(state)) == [
         g
         for key, g in state.scheduling.groups.items()

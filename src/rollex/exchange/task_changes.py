@@ -19,7 +19,7 @@ from rollex.exchange.root.idempotency import (
     record_call,
 )
 from rollex.exchange.root.learner import check_epoch
-from rollex.exchange.root.state import RootState
+from rollex.exchange.root.state import RootState, StepValues
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
@@ -76,6 +76,10 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
     _update_schedule(state, changes, change.max_tokens or 0)
     if command.epoch is not None and not is_replayed:
         open_step_values(root, key).changes.append(change)
+        if change.from_version > root.version:
+            values = root.step_values.setdefault(change.from_version - 1, StepValues())
+            if change not in values.scheduled_changes:
+                values.scheduled_changes.append(change)
     return record_call(root, None if is_replayed else key, change.from_version)
 
 
@@ -177,7 +181,8 @@ def _omit_later_settings(
 ) -> dict[str, Any]:
     remaining, last_version = change.get_values(), max(change.from_version, root.version)
     for values in list_later_values(root, key):
-        for later in values.changes:
+        scheduled = (x for x in values.scheduled_changes if x.from_version > change.from_version)
+        for later in (*values.changes, *scheduled):
             if change.from_version <= later.from_version <= last_version:
                 remaining = _omit_overridden(remaining, later.get_values())
     return remaining

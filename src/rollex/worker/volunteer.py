@@ -257,8 +257,7 @@ class _Volunteer:
         """In a task of its own, so that a slow disk delays no limit."""
         while True:
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
-            min_bytes = 1 if self._download_meter.is_paused else MAX_UNSAVED_BYTES
-            await asyncio.to_thread(self._pause_policy.downloads.save_count, min_bytes)
+            await asyncio.to_thread(self._pause_policy.downloads.save_count, MAX_UNSAVED_BYTES)
 
     async def _watch_stop_file(self, discard_closed_outputs: Callable[[], None]) -> None:
         while not (self._directory / STOP_FILE_NAME).exists():
@@ -358,9 +357,12 @@ class _Volunteer:
             except Exception as error:
                 reason = f"the check of the owner's limits failed: {error!r}"
             tracker.set_downloads(self._pause_policy.downloads.byte_count, self._stored_settings)
-            tracker.set_pause_reason(reason)
             worker.set_paused(reason is not None)
             self._download_meter.set_paused(reason is not None)
+            if reason is not None:
+                # A crash must not lose the count that a pause was reported for.
+                await asyncio.to_thread(self._pause_policy.downloads.save_count)
+            tracker.set_pause_reason(reason)
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
 
     def _follow_settings(self, worker: Worker, tracker: StatusTracker) -> None:

@@ -81,6 +81,25 @@ async def test_restated_value_of_the_checkpoint_undoes_no_later_step(is_named, i
     assert ((await get_sampling(harness)).temperature, *get_weights(harness, 4)) == (0.5, 7)
 
 
+@pytest.mark.parametrize("call", ["scheduled at startup", "scheduled in a step", "named"])
+async def test_restated_value_undoes_no_change_that_began_after_the_checkpoint(call):
+    harness = await create_learner_harness()
+    await harness.learner.change_task(max_tokens=9)
+    if call == "scheduled at startup":
+        await harness.learner.change_task(from_version=3, max_tokens=5)
+    await publish_weights(harness)
+    if call == "scheduled in a step":
+        await harness.learner.change_task(from_version=3, max_tokens=5)
+    await harness.publish_version()
+    if call == "named":
+        await harness.learner.change_task(idempotency_key="step 2", max_tokens=5)
+    for _ in range(2):
+        await publish_weights(harness)
+    await harness.restart_learner()
+    await harness.learner.change_task(max_tokens=7)
+    assert (await get_sampling(harness)).max_tokens == 5
+
+
 @pytest.mark.parametrize("is_weight", [False, True])
 async def test_schedule_that_returns_to_its_startup_value_in_a_first_step_is_refused(is_weight):
     async def set_value(value, **options):

@@ -102,6 +102,8 @@ async def test_monthly_cap_suspends_the_download_of_problems(tmp_path, monkeypat
         assert json.loads(usage_path.read_text())["byte_count"] < byte_count + 500_000
 
         await machine.start_worker("--max-download-mbit-s=1000", "--max-download-gb-per-month=1")
+        # Below its cap, a running worker saves the count too.
+        await wait_until(lambda: json.loads(usage_path.read_text())["byte_count"] > 4 * 10**6)
 
 
 def test_crash_loses_under_a_megabyte_of_the_count(tmp_path):

@@ -47,6 +47,18 @@ def test_held_lease_does_not_stall_a_first_step_without_spare_tasks():
     check_invariants(harness.state)
 
 
+@mark_known_issue("only a worker that has delivered may reclaim a lease that blocks a step")
+def test_stalled_worker_that_holds_every_task_does_not_stall_the_first_step():
+    harness = Harness(min_batch_samples=16, max_batch_samples=16, max_lag=1)
+    holder, honest = harness.add_volunteer(), harness.add_volunteer()
+    holder.request_grant(64)
+    for _ in range(4):
+        harness.advance_time(5)
+        holder.request_grant(0)
+        deliver_all_tasks(harness, honest)
+    assert harness.state.batches.complete_sample_count >= 16
+
+
 @pytest.mark.parametrize("is_drawn", [False, True])
 def test_groups_that_wait_for_their_offer_hide_no_offered_group(is_drawn):
     harness = Harness()

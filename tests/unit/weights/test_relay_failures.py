@@ -1,5 +1,6 @@
 """One failed relay or upstream leaves the others in use."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -12,6 +13,7 @@ from rollex.weights.swarm.member import Member
 from rollex.weights.swarm.prober import Prober
 from rollex.weights.swarm.relay import FailoverSource
 from rollex.weights.swarm.tracker import Tracker
+from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.weights import VersionChain
 
 
@@ -39,3 +41,15 @@ async def test_refusal_holds_while_another_upstream_is_down(order):
     for _ in range(2):
         with pytest.raises(RefusedError):
             await source.check_token("token", bytes(32))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_refusal_does_not_wait_for_an_upstream_that_hangs(monkeypatch, order):
+    async def wait_forever(*_arguments):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("rollex.weights.swarm.relay.SLOW_UPSTREAM_DURATION_S", 0.5)
+    calls = [AsyncMock(side_effect=RefusedError(Reason.BANNED, "banned")), wait_forever][::order]
+    source = FailoverSource(Mock(fetch_body=call) for call in calls)
+    with pytest.raises(RefusedError):
+        await asyncio.wait_for(source.check_token("token", bytes(32)), WAIT_TIMEOUT_S)

@@ -53,12 +53,21 @@ async def test_unreadable_file_is_downloaded_again(chain, tmp_path, monkeypatch,
 
 async def test_model_that_does_not_fit_is_not_downloaded(chain, tmp_path, monkeypatch):
     snapshot = chain.artifacts[0].file
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=snapshot.size // 2))
+    usage = SimpleNamespace(total=snapshot.size // 2, used=0, free=snapshot.size // 2)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     store = await open_store(chain, DiskStorage(tmp_path))
     with pytest.raises(CacheFullError, match="the disk lacks"):
         await read_version(store, chain, 0)
     assert chain.read_counts.keys() == {snapshot.index_digest}
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("total_bytes", [0, 10**9], ids=["no size", "reserved blocks"])
+async def test_disk_that_reports_no_free_space_is_tried(chain, tmp_path, monkeypatch, total_bytes):
+    usage = SimpleNamespace(total=total_bytes, used=0, free=0)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
+    monkeypatch.setattr("os.geteuid", lambda: 0)
+    await read_version(await open_store(chain, DiskStorage(tmp_path)), chain, 2)
 
 
 async def test_cap_holds_without_hard_links(chain, tmp_path, monkeypatch):

@@ -365,7 +365,7 @@ async def test_cache_is_kept_if_deleting_it_would_not_make_room(
     cache = DownloadCache(chain.source, DiskStorage(tmp_path), None)
     snapshot, delta = chain.artifacts[:2]
     await cache.download_file(delta.file.index_digest)
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1, used=1, free=0))
     with pytest.raises(CacheFullError, match="the disk lacks"):
         await cache.download_file(snapshot.file.index_digest)
     assert cache.get_download(delta.file.index_digest)

@@ -65,9 +65,7 @@ def open_step_values(root: RootState, key: IdempotencyKey | None) -> StepValues:
         return StepValues()
     checkpoint_version = root.get_run()[1].version
     root.step_values = {k: v for k, v in root.step_values.items() if k >= checkpoint_version}
-    # A named call may be a startup call, so it overrides only those of earlier steps.
-    step = key.step if isinstance(key, DefaultKey) else root.version - 1
-    return root.step_values.setdefault(step, StepValues())
+    return root.step_values.setdefault(root.version, StepValues())
 
 
 def record_call(root: RootState, key: IdempotencyKey | None, version: int) -> CallResult:

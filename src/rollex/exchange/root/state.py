@@ -91,6 +91,8 @@ class MoveSuspension(Struct, array_like=True):
 
 class StepValues(Struct):
     changes: list[TaskChange] = []
+    # Those of earlier calls that begin with the next step.
+    scheduled_changes: list[TaskChange] = []
     problem_indexes: dict[int, None] = {}
 
 

@@ -57,7 +57,7 @@ class DownloadCache:
             is_resumed = self._sizes.pop(index_digest, None) is not None
             await self._evict_bytes(index.size)
             if not is_resumed:
-                _check_disk_space(await self._free_disk_space(index.size, index_digest))
+                self._check_disk_space(await self._free_disk_space(index.size, index_digest))
             download = await self._storage.open_download(index_digest, index)
             self._downloads[index_digest] = download
             self._sizes[index_digest] = index.size
@@ -69,7 +69,7 @@ class DownloadCache:
         lacking_bytes = await self._free_disk_space(download.count_missing_bytes(), index_digest)
         # Only a failed write proves that, since some file systems have no sparse files.
         if self._is_disk_full:
-            _check_disk_space(lacking_bytes)
+            self._check_disk_space(lacking_bytes)
         self._is_disk_full = False
         try:
             await self._source.complete_download(download)
@@ -116,6 +116,13 @@ class DownloadCache:
             log.delete_newest_file()
         return 0
 
+    def _check_disk_space(self, lacking_bytes: int) -> None:
+        log = self._storage.log
+        if lacking_bytes and log and lacking_bytes > log.count_unreported_disk_bytes():
+            raise CacheFullError(
+                f"the disk lacks {lacking_bytes} bytes for the next file of weights"
+            )
+
     async def _evict_bytes(self, byte_count: int) -> None:
         if byte_count > self._max_bytes:
             raise CacheFullError(
@@ -129,8 +136,3 @@ class DownloadCache:
             self.delete_download(next(iter(self._sizes)))
         while log and self.count_free_bytes() < byte_count:
             log.delete_newest_file()
-
-
-def _check_disk_space(lacking_bytes: int) -> None:
-    if lacking_bytes:
-        raise CacheFullError(f"the disk lacks {lacking_bytes} bytes for the next file of weights")

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import re
 import shutil
@@ -58,6 +59,14 @@ class VersionLog:
 
     def count_free_disk_bytes(self) -> int:
         return shutil.disk_usage(self._directory.create_path("")).free
+
+    def count_unreported_disk_bytes(self) -> float:
+        """Return the usable space that `count_free_disk_bytes` leaves out."""
+        usage = shutil.disk_usage(self._directory.create_path(""))
+        if not usage.total:
+            return math.inf
+        is_root = hasattr(os, "geteuid") and os.geteuid() == 0
+        return usage.total - usage.used - usage.free if is_root else 0
 
     def count_used_disk_bytes(self) -> int:
         """Including the downloads in the log's directory."""

@@ -20,10 +20,6 @@ class DownloadMeter:
         self._is_resumed = asyncio.Event()
         self._is_resumed.set()
 
-    @property
-    def is_paused(self) -> bool:
-        return not self._is_resumed.is_set()
-
     def set_paused(self, is_paused: bool) -> None:
         """A pause suspends every reader of `pace_bytes`, whatever it downloads."""
         (self._is_resumed.clear if is_paused else self._is_resumed.set)()

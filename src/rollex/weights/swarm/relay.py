@@ -67,7 +67,10 @@ class FailoverSource(ChunkSource):
     async def check_token(self, token: str, index_digest: bytes) -> bool:
         """Raise `RefusedError` if `token` is invalid. Return whether the run lists the file."""
         path, max_bytes = f"{index_digest.hex()}/access?{LISTED_PARAMETER}", len(LISTED_PARAMETER)
-        return bool(await self._call_any(lambda source: source.fetch_body(path, max_bytes, token)))
+        body = await self._call_any(
+            lambda source: source.fetch_body(path, max_bytes, token), SLOW_UPSTREAM_DURATION_S
+        )
+        return bool(body)
 
     async def fetch_index(self, index_digest: bytes) -> FileIndex:
         return await self._call_any(lambda source: source.fetch_index(index_digest))
@@ -91,13 +94,16 @@ class FailoverSource(ChunkSource):
                     raise
                 self._demote_source(source, error)
 
-    async def _call_any(self, call: Callable[[HttpSource], Awaitable[T]]) -> T:
+    async def _call_any(
+        self, call: Callable[[HttpSource], Awaitable[T]], timeout_s: float | None = None
+    ) -> T:
+        """`timeout_s` applies to each source while another is left, or one has refused."""
         *others, last = self._sources
         refusal = None
         for source in others:
             started_at = time.monotonic()
             try:
-                return await call(source)
+                return await _call_within(call(source), timeout_s)
             except asyncio.CancelledError:
                 if (duration_s := time.monotonic() - started_at) >= SLOW_UPSTREAM_DURATION_S:
                     self._demote_source(source, UnavailableError(f"no reply in {duration_s:.1f} s"))
@@ -108,7 +114,7 @@ class FailoverSource(ChunkSource):
             except RollexError as error:
                 self._demote_source(source, error)
         try:
-            return await call(last)
+            return await _call_within(call(last), timeout_s if refusal else None)
         except RollexError as error:
             raise refusal or error from None
 
@@ -116,6 +122,13 @@ class FailoverSource(ChunkSource):
         logger.info("trying the next upstream: %s", error)
         self._sources.remove(source)
         self._sources.append(source)
+
+
+async def _call_within(call: Awaitable[T], timeout_s: float | None) -> T:
+    try:
+        return await asyncio.wait_for(call, timeout_s)
+    except TimeoutError:
+        raise UnavailableError(f"no reply in {timeout_s} s") from None
 
 
 class RelayService:
