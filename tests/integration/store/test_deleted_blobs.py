@@ -34,10 +34,10 @@ def create_ledger(*statuses):
     return Mock(get_node_statuses=AsyncMock(return_value=statuses))
 
 
-async def test_backup_notices_a_deletion_while_a_store_is_down(cluster):
+async def test_backup_starts_again_after_a_deletion_while_a_store_is_down(cluster):
     cell = Mock(ledger=create_ledger(HEALTHY, HEALTHY, None), blobs=cluster.client)
-    digests = [os.urandom(32)]
-    assert await backup._copy_blobs(cell, digests, set(), writer=None) == digests
+    with pytest.raises(backup.SourceChangedError):
+        await backup._copy_blobs(cell, [os.urandom(32)], set(), writer=None)
 
 
 async def test_blob_is_not_taken_for_deleted_while_a_second_store_is_repaired(cluster):
