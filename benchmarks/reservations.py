@@ -96,7 +96,7 @@ async def run_machine(context, machine, arguments, totals):
     runner = SleepingRunner(machine, log, meter, Misbehavior(None, log))
     constraints, submitter = (
         Constraints(context.problems),
-        SimpleNamespace(entries={}, outbox_bytes=0),
+        SimpleNamespace(entries={}, outbox_bytes=0, estimate_upload_s=lambda: 0.0),
     )
     async with asyncio.TaskGroup() as tasks:
         scheduler = gateway.scheduler = Scheduler(
