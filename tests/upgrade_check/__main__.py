@@ -37,7 +37,10 @@ FORGERS = ("fake-score", "forge-tokens")
 SCENARIOS = ("killed", "live", "missing-node")
 BACKUP_PATHS = ("backup.tar", "backup-directory")
 MACHINE_FIELDS = ("worker_id", "public_key", "name", "account", "is_banned")
-PAYLOAD_FIELDS = ("claimed_score", "finish_reason", "completion", "token_ids", "log_probabilities")
+PAYLOAD_FIELDS = (
+    *("claimed_score", "finish_reason", "completion", "token_ids", "log_probabilities"),
+    *("observation_starts", "observation_token_counts"),
+)
 # Samples of an honest worker reach no other state once they are acknowledged.
 LIVE_STATES = ("ACKNOWLEDGED", "VERIFIED", "CLAIMED")
 HONEST_STATES = (*LIVE_STATES, "CONSUMED", "EXPIRED")
