@@ -11,6 +11,8 @@ The retry waits for the probe outside the slots, and its worker's later samples 
 
 **Rejected.** Waiting before the first report: that report requests the audit which bans a forger whose payloads hang. Retrying through the ledger: each retry takes a slot for 3 s and restarts a process.
 
+**Regression.** An independent model tester made 3% of the scores hang. The waiting rescores counted as a backlog, which stopped all leases. They no longer do.
+
 **Cost.** A sample that hangs takes 60 s of the probe, one at a time, before it is rejected.
 
 **Tests.** `test_sample_is_rejected_only_after_the_full_timeout` in tests/integration/verifier/test_hung_scorer.py, and `test_provisional_errors_are_no_abstention`.

@@ -13,7 +13,10 @@ The self-test compared a fingerprint, a hash and a few stored scores. A policy t
 | **A sample that the host generates** | Chosen. It needs no state, no volunteer can influence it, and it compares the worker's code path with both of the verifier's |
 
 It has 16 tokens, since a standby may run a large model on a few cores. It is generated before the first audit, and for a new version only before a vote that is not a pass.
-A mismatch ends the verifier at once. A doubt or an error is retried on three other problems.
+A mismatch fails the test at once. A doubt or an error is retried on three other problems.
+
+The first version then exited. An independent model tester published weights whose logits overflowed, and one forged sample on them ended every verifier at each restart.
+A failed test is now repeated on the newest version, or on the one before it. If it passes there, the version is at fault, and the host reports errors for its samples.
 
 An altered copy must not match on any weights, so it needs no new generation. It is audited after passes, for at most 2% of one slot's time. With fewer than 8 altered tokens
 its log-probabilities are altered too, since a floating-point policy may accept a near tie.

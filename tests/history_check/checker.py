@@ -980,10 +980,11 @@ class Run:
                 and not (causes and (is_caught or is_recent))
                 and name not in unbanned_names
             ):
-                unbanned_names.add(name)
                 detail = f"no ban follows {self.verdicts[sample_id]} of {reveal}"
                 is_known = is_confirmed_by_faulty_host(self, reveal, is_audit)
                 self.report_violation("lenient_host" if is_known else "missing_ban", detail)
+                if not is_known:
+                    unbanned_names.add(name)
 
     def check_inconclusive_audits(self):
         """V10: a rejected audit has every waiting later sample of its worker re-executed."""

@@ -1,6 +1,7 @@
 """Runs re-executions. A mismatch must repeat after a self-test."""
 
 import asyncio
+import logging
 import secrets
 import time
 from collections.abc import AsyncIterator
@@ -11,23 +12,27 @@ from prometheus_client import Counter
 
 from rollex.execution.interface import Runner
 from rollex.protocol.commands import Checks, Outcome, Verdict
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RefusedError, RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 from rollex.verifier.leases import Leases
 from rollex.verifier.prefixes import PrefixBudget
-from rollex.verifier.probes import PolicyTest
+from rollex.verifier.probes import PolicyTest, ProbeError
 from rollex.verifier.self_test import ErrorTest, SelfTest
 from rollex.verifier.slots import VerifierSlots
 from rollex.verifier.verdicts import (
     CheckBatch,
+    MachineFaultError,
     WrongResultError,
+    create_verdict,
     has_wrong_prefix,
     reexecute_samples,
     repeat_checks,
 )
 from rollex.verifier.weights import StalledReadError, VerifierWeights
+
+logger = logging.getLogger(__name__)
 
 _PREFIX_AUDITS = Counter("rollex_prefix_audits", "Re-executions of the first tokens of a sample")
 
@@ -90,6 +95,7 @@ class Auditor:
         self._self_test = self_test
         self._error_test = ErrorTest("policy")
         self._policy_test = PolicyTest(runner, problems, self_test.run.description.sampling)
+        self._has_passed_first_test = False
         # With more calls than slots, one could pin the memory that a running call waits for, and
         # itself wait for that call's slot.
         self._pinning_calls = asyncio.Semaphore(runner.slot_count)
@@ -142,12 +148,10 @@ class Auditor:
         with self._leases.hold_lease(samples, is_audit=True) as lease:
             async with self._pinning_calls, AsyncExitStack() as stack:
                 pin = _Pin(self._weights, checks, stack, is_interruptible=is_interruptible)
-                weights = await pin.pin_version(samples[0].version)
+                await pin.pin_version(samples[0].version)
                 async with self._slots.semaphore:
                     lease.started_at = time.monotonic()
-                    await self._policy_test.check_before_first_audit(weights, samples[0])
-                    # The pin may move to a later segment's version.
-                    del weights
+                    await self._test_before_first_audit(pin, samples[0])
                     batch.has_started, lease.started_at = True, time.monotonic()
                     reexecute = partial(
                         reexecute_samples, self._runner, pin.use_version, self._problems
@@ -157,34 +161,82 @@ class Auditor:
                     self._record_spare_time(samples, duration_s)
                     if all(verdict.outcome is Outcome.PASS for verdict in verdicts):
                         self._leases.record_success(lease, duration_s)
-                    await self._test_machine(pin, samples, payloads, verdicts)
+                    if not await self._test_machine(pin, samples, payloads, verdicts):
+                        return list(map(_replace_by_error, samples, verdicts))
                     lease.started_at = time.monotonic()
                     indexes = [i for i, v in enumerate(verdicts) if v.outcome is Outcome.FAIL]
                     return await repeat_checks(samples, payloads, verdicts, indexes, reexecute)
 
+    async def _test_before_first_audit(self, pin: _Pin, sample: Sample) -> None:
+        """The policy has had no payload yet, so none can be the cause of an error.
+
+        Calls do not wait for each other's test, which may need the memory that they have pinned.
+        """
+        if not self._has_passed_first_test:
+            await self._test_version(pin, sample, WrongResultError)
+            assert pin.weights is not None
+            await self._policy_test.check_altered_sample(pin.weights)
+            self._has_passed_first_test = True
+
     async def _test_machine(
         self, pin: _Pin, samples: list[Sample], payloads: list[bytes], verdicts: list[Verdict]
-    ) -> None:
-        if (weights := pin.weights) is None:
-            return
+    ) -> bool:
+        """Return False if the policy fails on the pinned version, and works on another."""
+        if pin.weights is None:
+            return True
         outcomes = {verdict.outcome for verdict in verdicts}
-        if outcomes != {Outcome.PASS}:
-            await self._self_test.check_policy(weights)
-            await self._policy_test.check_honest_sample(weights, samples[0])
         if Outcome.PASS in outcomes:
-            await self._policy_test.check_altered_sample(weights)
+            await self._policy_test.check_altered_sample(pin.weights)
+        if outcomes != {Outcome.PASS}:
+            await self._self_test.check_policy(pin.weights)
+            if not await self._test_version(pin, samples[0], MachineFaultError):
+                return False
         # A reference may be of another version, so a mismatch also shows that the policy runs.
+        version = pin.weights.version
         reexecute = partial(
-            reexecute_samples, self._runner, lambda _: nullcontext(weights), self._problems
+            reexecute_samples, self._runner, lambda _: pin.use_version(version), self._problems
         )
         await self._error_test.check_errors(samples, payloads, verdicts, reexecute)
         if Outcome.ERROR in outcomes and self._error_test.has_only_errors:
             # The short sample has passed, so no payload has broken the process.
-            await self._policy_test.check_honest_sample(
-                weights, samples[0], is_full_length=True, error_type=WrongResultError
-            )
+            return await self._test_version(pin, samples[0], WrongResultError, is_full_length=True)
+        return True
+
+    async def _test_version(
+        self,
+        pin: _Pin,
+        sample: Sample,
+        error_type: type[MachineFaultError],
+        *,
+        is_full_length: bool = False,
+    ) -> bool:
+        """Return whether the policy works on the pinned version. Raise if it works on no other."""
+        assert pin.weights is not None
+        version, newest_version = pin.weights.version, self._weights.newest_version
+        check = partial(
+            self._policy_test.check_honest_sample, sample=sample, is_full_length=is_full_length
+        )
+        try:
+            await check(pin.weights)
+        except ProbeError as error:
+            detail = str(error)
+        else:
+            return True
+        with suppress(ProbeError, RefusedError):
+            other_version = newest_version if newest_version != version else version - 1
+            if other_version >= 0:
+                await check(await pin.pin_version(other_version))
+                logger.warning("only version %d fails the self-test: %s", version, detail)
+                return False
+        raise error_type(detail)
 
     def _record_spare_time(self, samples: list[Sample], duration_s: float) -> None:
         spare_count = sum(sample.sample_id in self._spare_ids for sample in samples)
         if spare_count and self._runner.is_stepwise:
             self.prefix_budget.record_spare_time(duration_s * spare_count / len(samples))
+
+
+def _replace_by_error(sample: Sample, verdict: Verdict) -> Verdict:
+    if verdict.outcome is Outcome.PASS:
+        return verdict
+    return create_verdict(sample, True, Outcome.ERROR, "the policy fails on this version")

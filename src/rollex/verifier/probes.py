@@ -3,7 +3,6 @@
 They need no state, so a restart forgets no fault, and no volunteer's payload can make them fail.
 """
 
-import asyncio
 import secrets
 import time
 from collections.abc import Sequence
@@ -21,7 +20,7 @@ from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.samples import Sample
 from rollex.protocol.seeds import KEY_BYTES, build_position_seeds
 from rollex.protocol.segments import Segment
-from rollex.verifier.verdicts import MachineFaultError, WrongResultError
+from rollex.verifier.verdicts import WrongResultError
 
 # No sample has this ID.
 PROBE_SAMPLE_ID = 0
@@ -32,6 +31,10 @@ _MAX_ATTEMPT_COUNT = 4
 _ALTERED_TIME_SHARE = 0.02
 # Fewer altered tokens could all be near ties, which a floating-point policy accepts.
 _MIN_ALTERED_TOKEN_COUNT = 8
+
+
+class ProbeError(Exception):
+    """Either this machine or the version is at fault: weights can overflow on every machine."""
 
 
 class _Probe(NamedTuple):
@@ -49,31 +52,14 @@ class PolicyTest:
         self._runner = runner
         self._problems = problems
         self._sampling = sampling
-        self._lock = asyncio.Lock()
-        self._has_passed_first_test = False
         # By `is_full_length`, the last one that matched.
         self._probes: dict[bool, _Probe] = {}
         self._next_altered_test_at = 0.0
 
-    async def check_before_first_audit(self, weights: Weights, sample: Sample) -> None:
-        """The policy has had no payload yet, so none can be the cause of an error."""
-        if self._has_passed_first_test:
-            return
-        async with self._lock:
-            if not self._has_passed_first_test:
-                await self.check_honest_sample(weights, sample, error_type=WrongResultError)
-                await self.check_altered_sample(weights)
-                self._has_passed_first_test = True
-
     async def check_honest_sample(
-        self,
-        weights: Weights,
-        sample: Sample,
-        *,
-        is_full_length: bool = False,
-        error_type: type[MachineFaultError] = MachineFaultError,
+        self, weights: Weights, sample: Sample, *, is_full_length: bool = False
     ) -> None:
-        """Raise unless this machine passes a sample that it has generated with `weights`."""
+        """Raise `ProbeError` unless this machine passes a sample that it has generated."""
         probe: _Probe | Failure | None = self._probes.get(is_full_length)
         problem_index = sample.problem_index
         for _ in range(_MAX_ATTEMPT_COUNT):
@@ -82,7 +68,7 @@ class PolicyTest:
                 probe = await self._generate_probe(weights, job)
             results = [probe] if isinstance(probe, Failure) else await self._audit(weights, probe)
             if mismatch := _find_result(results, Agreement.MISMATCH):
-                raise WrongResultError(
+                raise ProbeError(
                     f"the policy finds a mismatch in a sample that it has generated: "
                     f"{mismatch.detail}. As a verifier it would vote against honest workers. If "
                     "the policy is your own, its decoder, `verify_tokens` and `start_replay` must "
@@ -93,7 +79,7 @@ class PolicyTest:
                 self._probes[is_full_length] = probe
                 return
             probe, problem_index = None, secrets.randbelow(len(self._problems))
-        raise error_type(f"the policy cannot generate and pass a sample: {others[0].detail}")
+        raise ProbeError(f"the policy cannot generate and pass a sample: {others[0].detail}")
 
     async def check_altered_sample(self, weights: Weights) -> None:
         """Raise if this machine passes an altered sample. This runs only as its time allows."""

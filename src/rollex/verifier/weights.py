@@ -58,6 +58,10 @@ class VerifierWeights:
         )
         self._store.updates_in_place = updates_in_place
 
+    @property
+    def newest_version(self) -> int:
+        return self._manifest.version
+
     async def load(self) -> None:
         await self._store.load()
 

@@ -45,6 +45,10 @@ class FaultyRunner(InlineRunner):
         self._faults = faults
 
     async def verify_payloads(self, weights, jobs, payloads):
+        if weights.version == 1 and "diverged version" in self._faults:
+            return [AUDIT_FAULTS[fault] for fault in self._faults & AUDIT_FAULTS.keys()] * len(jobs)
+        if "diverged version" in self._faults:
+            return await super().verify_payloads(weights, jobs, payloads)
         is_short = len(decode_payload(payloads[0]).generation.token_ids) <= probes.SHORT_TOKEN_COUNT
         for fault in self._faults & AUDIT_FAULTS.keys():
             if not (is_short and "long" in fault):
@@ -105,6 +109,19 @@ async def test_host_that_goes_wrong_exits_also_after_each_restart(tmp_path, monk
         await check_repair(cluster, volunteer, tmp_path)
 
 
+@pytest.mark.parametrize("fault", ["failing", "doubting", "strict"])
+@pytest.mark.parametrize("is_newest", [False, True])
+async def test_version_on_which_the_policy_fails_ends_no_verifier(fault, is_newest):
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.publish_versions(1)
+        await cluster.add_volunteer().submit_samples()
+        await cluster.publish_versions(not is_newest)
+        task, counts = start_host(cluster, {"diverged version", fault}), cluster.state.state_counts
+        await wait_until(lambda: task.done() or counts[SampleState.REJECTED])
+        assert not (task.done() or cluster.state.bans)
+        await cancel_task(task)
+
+
 async def test_host_that_cannot_load_weights_exits_without_a_vote(monkeypatch):
     def fail_to_load(*_):
         raise CorruptDataError("planted")
@@ -161,7 +178,7 @@ async def test_policy_that_audits_without_the_position_seeds_fails_its_test(keep
     for _ in range(20):
         subject = probes.PolicyTest(runner, [Problem("12+34=", None)], sampling)
         try:
-            await subject.check_before_first_audit(weights, replace(SAMPLE, problem_index=0))
-        except WrongResultError as error:
+            await subject.check_honest_sample(weights, replace(SAMPLE, problem_index=0))
+        except probes.ProbeError as error:
             failure_count += "position_seeds" in str(error)
     assert bool(failure_count) != keeps_position_seeds

@@ -4,7 +4,7 @@ import pytest
 
 from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
-from rollex.protocol.commands import Outcome, TakeChecks, Tick
+from rollex.protocol.commands import Certainty, Outcome, TakeChecks, Tick
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import HOST, Harness, check_invariants
 from tests.support.voters import FIRST, SECOND, Scenario, get_verifier_id
@@ -174,3 +174,11 @@ def test_dead_verifier_loses_its_checks_while_ledger_time_is_paused(scenario):
     assert (scenario.state.time_ms, scenario.status.verifier_count) == (time_ms, 1)
     scenario.take_and_vote(SECOND, Outcome.PASS)
     assert scenario.sample_state is SampleState.VERIFIED
+
+
+def test_rescores_that_wait_for_the_full_timeout_do_not_stop_admission():
+    scenario = Scenario(False, "a")
+    scenario.cast_vote(FIRST, Outcome.ERROR, certainty=Certainty.VARIABLE)
+    assert scenario.take_samples(FIRST)
+    scenario.advance_while_polling(60)
+    assert not scenario.verification.is_behind

@@ -8,6 +8,8 @@ from typing import TypeVar
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.checks import get_first_vote_queue
+from rollex.exchange.cell.verification.decisions import is_provisional_error
+from rollex.exchange.cell.verification.state import Check
 from rollex.protocol.commands import PendingChecks
 from rollex.protocol.limits import CHECK_LEASE_MS
 from rollex.protocol.queries import PoolStatus
@@ -122,11 +124,16 @@ def _has_backlog(state: CellState, is_audit: bool) -> bool:
     for times_ms in chain(held, queued):
         for check in map(verification.rescores.get, iterate_older_ids(times_ms, cutoff_ms)):
             # A rescore has a copy only if it is suspected or its sample has ended.
-            if check is not None and check.sample is None:
+            if check is not None and check.sample is None and not _awaits_full_timeout(check):
                 worker_ids.add(check.worker_id)
                 if len(worker_ids) > limit:
                     return True
     return False
+
+
+def _awaits_full_timeout(check: Check) -> bool:
+    """Such a rescore takes no slot and holds no other sample, so it is no backlog."""
+    return bool(check.votes) and is_provisional_error(check.votes[-1])
 
 
 def _find_long_check_cutoff_ms(state: CellState) -> float:
