@@ -93,7 +93,10 @@ def test_doubtful_samples_are_dropped_and_never_add_up_to_a_ban():
         volunteer.submit_samples(1)
         harness.rescore_all()
         harness.report_verdicts(harness.take_checks().audits, True, Outcome.DOUBTFUL)
+        # The longest pause of a throttled worker.
+        harness.advance_time_while_online(600)
     assert harness.state.state_counts[SampleState.REJECTED] == 100
+    assert harness.state.workers[volunteer.worker_id].throttle_level
     assert harness.state.bans == harness.consume() == []
 
 
