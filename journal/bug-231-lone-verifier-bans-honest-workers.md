@@ -9,6 +9,8 @@
 **Fix.** Standbys count from the start, which is safe since [blocked checks stop no training](bug-267-offline-host-stops-training.md).
 Before a vote against a worker, a host [repeats checks with known results](known-results.md), and exits if one fails.
 
+An independent model tester showed that a fleet from 0.7.0 keeps its old `voter.json` files. The upgrade now has a step that rewrites them, and in the fleet's directory `rollex health` fails while such a standby does not count.
+
 **Cost.** Bans and unscored samples wait until a standby runs. A lone host, as in `rollex up`, is still trusted for a fault that those checks miss.
 
 **Tests.** tests/integration/verifier/test_known_results.py and tests/unit/cluster/test_voters.py.

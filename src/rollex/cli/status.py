@@ -83,6 +83,8 @@ def check_health(
     from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.admin.status import get_cluster_status
     from rollex.admin.voters import describe_short_pools
+    from rollex.cluster.provisioning.directories import list_host_directories
+    from rollex.cluster.provisioning.voters import describe_uncounted_standbys
     from rollex.runtime import run_event_loop
 
     config = load_command_config(config_path)
@@ -110,6 +112,10 @@ def check_health(
             voting = _describe_voting(status)
             fields |= {name: text for name, text in voting.items() if text}
             problems["voters"] = voting["voter problems"]
+            hosts = {voter.host for cell in status.cells if cell.run for voter in cell.run.voters}
+            directories = list_host_directories(locate_config(config_path))
+            if hosts and (problem := describe_uncounted_standbys(directories, hosts)):
+                fields["standbys"] = problems["standbys"] = problem
     print_fields(fields)
     if any(problems.values()):
         raise typer.Exit(1)

@@ -9,6 +9,7 @@ from rollex.cluster.config.credentials import load_security, load_voter, read_vo
 from rollex.cluster.config.schema import Voter, load_config
 from rollex.cluster.provisioning.directories import remove_verifier_role, replace_ledger_host
 from rollex.cluster.provisioning.rotation import retire_credentials, rotate_credentials
+from rollex.cluster.provisioning.voters import describe_uncounted_standbys
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from tests.support.cluster import run_rollex
@@ -82,7 +83,10 @@ async def test_standbys_of_release_0_7_become_required_with_the_next_change(tmp_
     for host in "abv":
         content = msgspec.json.encode(Voter(host, host != "v", ["v"]))
         (tmp_path / "hosts" / host / "credentials/voter.json").write_bytes(content)
+    directories = sorted(tmp_path.glob("hosts/*"))
+    assert "the standbys b do not" in describe_uncounted_standbys(directories, {"v", "a"})
     await run_rollex("host", "add", "v", "--verifier", "--config", tmp_path)
+    assert describe_uncounted_standbys(directories, {"v"}) is None
     assert read_voters(tmp_path) == {h: Voter(h, h != "v", ["a", "b", "v"]) for h in "abv"}
 
 

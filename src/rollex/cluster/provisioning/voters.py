@@ -1,6 +1,6 @@
 """The voter.json of each verifier host: its name, and the hosts that must count as voters."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from pathlib import Path
 
 import msgspec
@@ -56,6 +56,26 @@ def update_voters(host_directories: Sequence[Path]) -> None:
             updated = Voter(voter.host, voter.is_standby, hosts)
             if updated != read_voter(directory / "credentials"):
                 _store_voter(directory, updated)
+
+
+def describe_uncounted_standbys(
+    host_directories: Sequence[Path], counted_hosts: Container[str]
+) -> str | None:
+    """Name the standbys from 0.7.0 that have never started. No other host's file lists them."""
+    voters = [voter for directory in host_directories if (voter := _find_voter(directory))]
+    hosts = [
+        voter.host
+        for voter in voters
+        if voter.is_standby
+        and voter.host not in voter.required_hosts
+        and voter.host not in counted_hosts
+    ]
+    if not hosts:
+        return None
+    return (
+        f"the standbys {', '.join(hosts)} do not count as voters, so one faulty host can ban "
+        "honest workers; start `rollex verifier` on them"
+    )
 
 
 def _find_voter(host_directory: Path) -> Voter | None:
