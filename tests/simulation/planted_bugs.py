@@ -207,7 +207,7 @@ PLANTED_VOTING_BUGS = {
     ),
     "first_score_is_the_reward": PlantedBug(votes._apply_rescores, "(is_alone and", "(True and"),
     "vote_holds_no_verified_sample": PlantedBug(
-        audits.hold_suspected_samples, "is_verified and not is_prepared", "False"
+        audits.hold_suspected_samples, "sample.worker_id in suspicions", "False"
     ),
     "winner_is_outvoted": PlantedBug(
         voters.record_disagreements, "for host in outvoted_hosts", "for host in [decision.host]"

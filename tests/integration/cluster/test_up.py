@@ -164,6 +164,7 @@ async def test_a_directory_in_use_is_refused_and_a_killed_node_returns(tmp_path)
         "no_signal_cause": None,
         "fault_tolerance": None,
         "voter_problems": [],
+        "overload_problem": None,
         "nodes": [None, None, None],
     }
 
