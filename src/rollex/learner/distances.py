@@ -18,6 +18,8 @@ _MAX_ROUNDING_SHARE = 0.5
 _MAX_NOISE_SHARE, _MAX_LENGTH_RATIO = 1.5, 1.25
 # Steps in opposite directions give 2, and an optimizer that has lost its moments gives more.
 _MAX_CONFIRMED_SHARE = 2.0
+# Of a whole replay's change, over the published one. A replay that applies no gradient gives 0.
+_MIN_CONFIRMED_LENGTH_RATIO = 0.25
 
 _BLOCK_ELEMENT_COUNT = 2**20
 # By the first letter of a safetensors type. Any other type is read as unsigned integers.
@@ -58,16 +60,22 @@ def measure_distance(reference: Buffer, other: Buffer, unit: Buffer | None = Non
 
 
 def is_replay_plausible(
-    error: float, published_change: float, replayed_change: float, is_start_confirmed: bool
+    error: float,
+    published_change: float,
+    replayed_change: float,
+    is_start_confirmed: bool,
+    is_latest: bool,
 ) -> bool:
     """The arguments are the distances between a replay's start, its result and the published one.
 
     Adam scales a gradient of noise to a whole step, so an honest error can be as large as a lost
     step. Such a replay has started from confirmed weights, or has moved as far as the original.
+    One gradient may be exactly 0, but by the latest version a replay must have moved.
     """
     changes = published_change, replayed_change
     max_share = _MAX_ROUNDING_SHARE
-    if is_start_confirmed:
+    has_moved = replayed_change >= _MIN_CONFIRMED_LENGTH_RATIO * published_change
+    if is_start_confirmed and (has_moved or not is_latest):
         max_share = _MAX_CONFIRMED_SHARE
     elif max(changes) <= _MAX_LENGTH_RATIO * min(changes):
         max_share = _MAX_NOISE_SHARE

@@ -220,7 +220,8 @@ class VersionChain:
         start = await self.fetch_base_weights(self._last_equal_version)
         error, change = [await _measure_distance(published, each) for each in (weights, start)]
         replayed_change = await _measure_distance(weights, start, published)
-        if not is_replay_plausible(error, change, replayed_change, self._is_start_confirmed):
+        is_confirmed = self._is_start_confirmed
+        if not is_replay_plausible(error, change, replayed_change, is_confirmed, is_latest):
             raise RefusedError(
                 Reason.CONFLICT,
                 f"the recomputed version {weights.version} differs from the published one by "

@@ -151,7 +151,8 @@ async def test_inexact_replay_that_diverges_after_its_first_step_is_refused():
     [
         (1, False, None, True),
         (0, False, None, False),
-        (0, True, None, True),
+        (0, True, None, False),
+        (0.5, True, None, True),
         (3, True, None, False),
         (3, False, 1, False),
         (3, False, 2, True),
@@ -171,6 +172,22 @@ async def test_inexact_replay_may_take_a_step_of_noise(
     with contextlib.suppress(RefusedError):
         await publish_values(harness, [100 + step_length * np.tile([1, -1], 32)])
     assert harness.learner.is_replaying != is_accepted
+
+
+@pytest.mark.parametrize(
+    ("values", "is_accepted"),
+    [([100] * 6, False), ([100.1] * 6, False), ([100, 101, 102, 103, 104, 105], True)],
+    ids=["no_step", "negligible_steps", "first_gradient_is_zero"],
+)
+async def test_replay_from_confirmed_weights_must_change_them(values, is_accepted):
+    harness = await create_harness(allow_inexact_replay=True)
+    await publish_values(harness, [100], b"checkpoint")
+    await publish_values(harness, range(101, 107))
+    await harness.restart_learner()
+    await harness.learner.confirm_weights(build_weights(100))
+    with contextlib.suppress(RefusedError):
+        await publish_values(harness, [*values, values[-1]], b"replayed")
+    assert await get_versions(harness) == ((8, 8) if is_accepted else (1, 7))
 
 
 @mark_known_issue("without a replay or `confirm_weights`, the client never sees restored weights")
