@@ -160,6 +160,7 @@ def end_run(state: State, command: EndRun) -> None:
             ended_run_id=command.run_id,
             ended_fingerprint=root.run.description.fingerprint,
             ended_learner_tokens=list_ended_tokens(root),
+            launch_ids=root.launch_ids,
             policy_file=root.policy_file,
             policy_file_blobs=root.policy_file_blobs,
         )

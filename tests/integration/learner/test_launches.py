@@ -3,6 +3,7 @@
 import pytest
 
 from rollex import ExternalCheckpoint, Reason, RefusedError, TrainerState
+from rollex.protocol.commands import EndRun
 from rollex.protocol.queries import ListReleasedCheckpoints
 from tests.support.cluster import build_trainer_state
 from tests.support.learners import create_learner_harness
@@ -26,6 +27,20 @@ async def test_restart_of_a_replaced_launch_does_not_fence_its_successor(
     assert error.value.reason is Reason.FENCED
     assert await successor.publish_version(build_trainer_state(1)) == 1
     await start_launch("third")
+
+
+async def test_restart_of_an_ended_runs_launch_does_not_fence_the_next_runs(monkeypatch):
+    monkeypatch.setenv("ROLLEX_LAUNCH_ID", "old")
+    harness = await create_learner_harness()
+    await harness.ledger.submit(EndRun(harness.exchange.state.cell.run_id, None))
+    monkeypatch.setenv("ROLLEX_LAUNCH_ID", "new")
+    await harness.restart_learner()
+    successor = harness.learner
+    monkeypatch.setenv("ROLLEX_LAUNCH_ID", "old")
+    with pytest.raises(RefusedError) as error:
+        await harness.restart_learner()
+    assert error.value.reason is Reason.FENCED
+    assert await successor.publish_version(build_trainer_state(1)) == 1
 
 
 async def test_every_released_checkpoint_is_listed_before_the_ledger_forgets_it():
