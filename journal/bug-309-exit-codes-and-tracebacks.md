@@ -9,6 +9,8 @@
 
 **Fix.** These exit with 1. Status has the notice. Commands skip an abandoned cell, and both settings are refused before any write. A node whose two peers are gone names `--from-survivor`. The table of exit codes lists 130.
 
+With all three disks of a cell lost, `rollex up` exited and status did not name the loss. Since bug 205's fix, it runs on and status names it.
+
 **Cost.** `rollex status --json` has one more field, `releases`.
 
 **Tests.** tests/unit/admin/test_operator_refusals.py, and the last of tests/unit/cluster/test_config.py.
