@@ -17,9 +17,10 @@ from rollex.exchange.root.idempotency import (
     list_later_values,
     open_step_values,
     record_call,
+    record_scheduled_change,
 )
 from rollex.exchange.root.learner import check_epoch
-from rollex.exchange.root.state import RootState, StepValues
+from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
@@ -76,10 +77,7 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
     _update_schedule(state, changes, change.max_tokens or 0)
     if command.epoch is not None and not is_replayed:
         open_step_values(root, key).changes.append(change)
-        if change.from_version > root.version:
-            values = root.step_values.setdefault(change.from_version - 1, StepValues())
-            if change not in values.scheduled_changes:
-                values.scheduled_changes.append(change)
+        record_scheduled_change(root, change)
     return record_call(root, None if is_replayed else key, change.from_version)
 
 

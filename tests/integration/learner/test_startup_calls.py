@@ -100,6 +100,19 @@ async def test_restated_value_undoes_no_change_that_began_after_the_checkpoint(c
     assert (await get_sampling(harness)).max_tokens == 5
 
 
+async def test_restated_value_undoes_no_change_that_was_scheduled_before_an_upgrade():
+    harness = await create_learner_harness()
+    await harness.learner.change_task(from_version=2, max_tokens=5)
+    harness.root.step_values = {}
+    complete_format_6(harness.exchange.state)
+    await harness.publish_version()
+    for _ in range(2):
+        await publish_weights(harness)
+    await harness.restart_learner()
+    await harness.learner.change_task(max_tokens=7)
+    assert (await get_sampling(harness)).max_tokens == 5
+
+
 @pytest.mark.parametrize("is_weight", [False, True])
 async def test_schedule_that_returns_to_its_startup_value_in_a_first_step_is_refused(is_weight):
     async def set_value(value, **options):

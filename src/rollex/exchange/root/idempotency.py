@@ -6,7 +6,13 @@ from msgspec.structs import replace
 
 from rollex.exchange.root.state import KeyRecord, RootState, StepValues
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.task_changes import CallResult, DefaultKey, IdempotencyKey, NamedKey
+from rollex.protocol.task_changes import (
+    CallResult,
+    DefaultKey,
+    IdempotencyKey,
+    NamedKey,
+    TaskChange,
+)
 
 # No key is forgotten while a call can repeat it, so further ones are refused.
 MAX_NAMED_KEY_COUNT = 250_000
@@ -66,6 +72,14 @@ def open_step_values(root: RootState, key: IdempotencyKey | None) -> StepValues:
     checkpoint_version = root.get_run()[1].version
     root.step_values = {k: v for k, v in root.step_values.items() if k >= checkpoint_version}
     return root.step_values.setdefault(root.version, StepValues())
+
+
+def record_scheduled_change(root: RootState, change: TaskChange) -> None:
+    """Record `change` for the step before its `from_version`, if that is a future version."""
+    if change.from_version > root.version:
+        values = root.step_values.setdefault(change.from_version - 1, StepValues())
+        if change not in values.scheduled_changes:
+            values.scheduled_changes.append(change)
 
 
 def record_call(root: RootState, key: IdempotencyKey | None, version: int) -> CallResult:
