@@ -13,6 +13,8 @@ MIN_BATCH_SIZE = 8
 _MAX_TIME_RATIO = 8
 _WINDOW_SIZE = 15
 _MIN_PREFILL_STEP_COUNT = 3
+# A batch whose prompts take less time than this waits for the round trips of its leases.
+_MIN_PREFILL_TIME_S = 0.5
 # Beyond this many finished samples, the earlier ones count half.
 _MAX_FINISHED_COUNT = 64
 
@@ -56,7 +58,8 @@ class StepTimes:
         length = max_length
         if self._finished_count >= MIN_BATCH_SIZE:
             length = min(length, self._token_count / self._finished_count)
-        return max(1, int(_MAX_TIME_RATIO * self.fixed_time_s * length / prompt_time_s))
+        prefill_time_s = max(_MIN_PREFILL_TIME_S, _MAX_TIME_RATIO * self.fixed_time_s * length)
+        return max(1, int(prefill_time_s / prompt_time_s))
 
     def estimate_batch_size(self) -> int | None:
         """Return None if the measurements set no limit."""

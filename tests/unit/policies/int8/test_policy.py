@@ -128,6 +128,15 @@ def test_long_prompts_lower_the_batch(use_devices, monkeypatch, prompt_length, i
     assert decoder.estimate_capacity() == 1 if is_limited else decoder.estimate_capacity() >= 8
 
 
+@pytest.mark.parametrize(("row_time_s", "expected_limit"), [(2**-17, 256), (2**-10, 2), (1, 1)])
+def test_fast_prompts_keep_a_batch_that_outlasts_a_round_trip(row_time_s, expected_limit):
+    times = StepTimes()
+    times.record_small_step(2**-12)
+    for _ in range(3):
+        times.record_prefill_step(256, 2**-12 + 256 * row_time_s)
+    assert times.estimate_prompt_limit(prompt_length=256, max_length=1) == expected_limit
+
+
 def test_any_change_is_a_mismatch(use_devices):
     policy, [weights, other_weights, _] = start_policy(use_devices, stop_ids=())
     [honest] = policy.generate_tokens(weights, REQUESTS[:1])
