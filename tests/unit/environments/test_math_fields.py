@@ -84,15 +84,19 @@ def test_a_prompt_that_lists_its_choices_is_unchanged(is_conversation):
         ({"choices": ["1 km", "2 km"]}, "choices"),
         ({"choices": ["$1.00", "$2.00"]}, "choices"),
         ({"choices": [1.0, 2.5]}, "choices"),
-        ({"choices": list("pqrstuvwxyz"), "answer": 11}, "choices from 1"),
         ({"distractor1": "30"}, "distractor1"),
         ({"prompt": [{"role": "user", "content": "Which?"}], "passage": "Text."}, "passage"),
         ({"prompt": [{"role": "user", "content": "Which?"}], "options": ["x", "y"]}, "options"),
     ],
 )
 def test_a_field_that_cannot_be_used_refuses_its_row(fields, name):
-    with pytest.raises((ValueError, UnsolvableRowError, ProblemFileError), match=name):
+    with pytest.raises((ValueError, UnsolvableRowError), match=name):
         ENVIRONMENT._parse_row({"question": QUESTION, "answer": 1} | fields)
+
+
+def test_an_index_that_counts_from_1_refuses_its_file():
+    with pytest.raises(ProblemFileError, match="choices from 1"):
+        ENVIRONMENT._parse_row({"question": QUESTION, "choices": list("pqrstuvwxyz"), "answer": 11})
 
 
 @pytest.mark.parametrize("answer", ["proof", "notfound", r"\text{Proven}", "N/A", "See solution."])

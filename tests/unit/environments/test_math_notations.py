@@ -85,6 +85,13 @@ def test_a_product_in_the_prompt_changes_no_score():
         ("Give the least, the middle and the largest one, respectively.", 0),
         ("Find all radii if the areas are 3 and 4, respectively.", 1),
         ("We list the divisors in increasing order. Find all n with two of them.", 1),
+        ("List the divisors in increasing order. Find all n with two of them.", 1),
+        ("We list the divisors in increasing order. What is the second?", 1),
+        ("List the numbers 4, 1, 2 in increasing order. Show how you got it.", 0),
+        ("Take 4, 1, 2 and sort them in increasing order. What is the result?", 0),
+        ("Find the distance between tangent circles with radii 3 and 4, respectively.", 1),
+        ("Find the possible third sides if two sides are 3 and 4, respectively.", 1),
+        ("Find the remainders modulo 3, 5 and 7, respectively.", 0),
         ("Find the first three terms of the sequence.", 0),
         ("Three numbers are in increasing order. Find all values of the first.", 1),
     ],
@@ -94,10 +101,16 @@ def test_a_list_has_the_order_that_the_prompt_requests(prompt, expected):
     check_rewards(expected, "1, 2, 4", format_boxes("4, 2, 1"), prompt)
 
 
+def test_subscripts_give_the_order_of_terms():
+    prompt = "Find the first three terms."
+    check_rewards(1, "1, 3, 5", format_boxes("a_3=5, a_2=3, a_1=1"), prompt)
+    check_rewards(0, "1, 3, 5", format_boxes("a_3=1, a_2=3, a_1=5"), prompt)
+
+
 def test_a_box_without_braces_has_its_whole_number():
     check_rewards(0, "5", [r"\boxed 5.5", r"\boxed 5,000", r"\boxed 5/2"])
     check_rewards(0, "5", [r"$\boxed 5, 4$", r"\(\boxed 5 + x\)", r"\boxed 5x", r"\boxed 5\pi"])
-    check_rewards(1, "5", [r"\boxed 5.", r"\boxed 5, as claimed"])
+    check_rewards(1, "5", [r"\boxed 5.", r"\boxed 5, as claimed", r"\boxed 5 \quad as claimed"])
 
 
 @pytest.mark.parametrize(("value", "expected"), [(0.1 + 0.2, "0.3"), (1 / 3, str(1 / 3))])
@@ -142,6 +155,34 @@ def test_a_form_that_the_prompt_requests_in_words_counts():
     check_rewards(1, "x^2+2x+1", format_boxes("1+2x+x^2"), "Expand the square of $x+1$.")
     check_rewards(0, "(x-3)(x+3)", format_boxes("x^2-3^2"), "Factor the difference of squares.")
     check_rewards(1, "(x-3)(x+3)", format_boxes("(3+x)(x-3)"), "Factor the difference of squares.")
+
+
+@pytest.mark.parametrize(
+    ("prompt", "reference", "completion"),
+    [
+        (r"Expand $\ln(x^2 (x+1))$.", r"2\ln(x)+\ln(x+1)", r"\boxed{\ln (x+1) + 2 \ln (x)}"),
+        ("Expand $(1+2x)^n$ and find the coefficient of $x^2$.", "2n^2-2n", r"\boxed{2n(n-1)}"),
+        ("What value can x not take in 1/(x-7)?", "7", r"So $x$ can't be $\boxed{7}$."),
+        ("What is 2 + 3?", "5", r"So \boxed 5 - that is the answer."),
+        ("Is 91 prime?", "No", "91 = 7 * 13, so it is not\n\n$$\\boxed{\\text{No}}$$"),
+    ],
+)
+def test_a_form_or_negation_of_something_else_keeps_the_reward(prompt, reference, completion):
+    check_rewards(1, reference, [completion], prompt)
+
+
+def test_an_answer_cannot_make_a_function_a_variable():
+    check_rewards(0, "f(x+1)", format_boxes("fx+f"), "Let $f(x)$ be a function. Shift it by 1.")
+
+
+def test_a_proof_with_a_calculation_is_loaded():
+    row = {"question": "Show that sides $3$, $4$, $5$ are right. Calculate 2R.", "answer": "5"}
+    assert MathEnvironment("unused")._load_row(row)
+
+
+def test_a_worked_solution_may_box_an_excluded_value():
+    row = {"question": "What value can x not take?", "solution": r"It can't be $\boxed{7}$."}
+    assert MathEnvironment("unused")._parse_row(row).reference["answer"] == "7"
 
 
 def test_a_denied_box_is_no_answer():

@@ -34,9 +34,12 @@ _EQUALS = re.compile(r"(?<![<>!])=|\\approx")
 _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
 _ITEM_NAME = re.compile(r"(?<![^ ,])([a-zA-Z])(?:_\{?\d+\}?)? ?= ?")
+_INDEXED_TERM = re.compile(r"[a-zA-Z]_\{?(?P<index>[0-9]{1,9})\}? ?=.+")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
-_BRACKETED_SUM = re.compile(r"(?<![a-z]{2})\([^()]*[\w}] ?[-+][^()]*\)(?! ?/)")
+_BRACKETED_SUM = re.compile(
+    r"(?<![a-z]{2})(?<!ln )(?<!log |sin |cos |tan |exp )\([^()]*[\w}] ?[-+][^()]*\)(?! ?/)"
+)
 _SYMBOL = re.compile(r"\d+(?:\.\d+)?|\\[a-zA-Z]+|[-a-zA-Z^!|/(]")
 # A factor of 1, a sign of multiplication, or a parenthesis that LaTeX would not need.
 _NO_SYMBOL = re.compile(
@@ -285,8 +288,12 @@ class _Comparison:
 
 
 def _format_sequence(text: str) -> str:
-    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list with the same order."""
+    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list in that order, or that of subscripts."""
     text = re.sub(r"^\\\{(.*)\\\}$", r"\1", re.sub(r",? (?:or|and) ", ", ", text))
+    terms = [_INDEXED_TERM.fullmatch(item.strip()) for item in text.split(",")]
+    if all(terms) and len(set(_ITEM_NAME.findall(text))) == 1:
+        ordered = sorted(filter(None, terms), key=lambda term: int(term["index"]))
+        text = ", ".join(term[0] for term in ordered)
     return _ITEM_NAME.sub("", text) if len(set(_ITEM_NAME.findall(text))) == 1 else text
 
 

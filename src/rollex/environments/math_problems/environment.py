@@ -14,6 +14,7 @@ from rollex.environments.math_problems.choices import add_choices
 from rollex.environments.math_problems.comparison import compare_answer
 from rollex.environments.math_problems.extraction import extract_answer, has_irregular_box
 from rollex.environments.math_problems.notation import has_recent_character
+from rollex.environments.math_problems.prompts import is_exclusion_requested
 from rollex.environments.math_problems.references import (
     is_placeholder,
     is_proved_statement,
@@ -134,7 +135,7 @@ class MathEnvironment:
         score = Score(0.0, is_reproducible=_has_current_rules(problem))
         if CORRECTNESS in self._weights and "answer" in problem.reference:
             text = strip_reasoning(completion) if final_text is None else final_text
-            answer = extract_answer(text)
+            answer = extract_answer(text, allows_denial=is_exclusion_requested(problem.prompt))
             score = self._check_answer(problem, answer)
             if not _is_portable(problem, text, answer):
                 score = msgspec.structs.replace(score, is_reproducible=False)

@@ -80,8 +80,11 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], prompt: st
     if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
-    # A letter that either side has without an argument is a variable.
-    function_names = list_function_names(prompt).difference(_BARE_NAME.findall(" ".join(texts)))
+    # A letter without an argument is a variable, but an answer cannot overrule the prompt's `f(x)`.
+    bare_names = _BARE_NAME.findall(" ".join(texts[: len(references)]))
+    answer_names = _BARE_NAME.findall(" ".join(texts[len(references) :]))
+    bare_names += [name for name in answer_names if f"{name}(" not in prompt]
+    function_names = list_function_names(prompt).difference(bare_names)
     terms = [parse_expression(text, is_real, function_names) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
     comparison = _Comparison(texts, prompt, is_real)

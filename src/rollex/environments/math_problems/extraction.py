@@ -10,9 +10,12 @@ from rollex.environments.math_problems.values import LABEL, list_values, remove_
 # A model that omits them means the rest of its formula.
 BOX = re.compile(
     r"""(?x) \\(?:boxed|fbox|framebox) (?: \s*\{ | \ + (?P<digits> \d+ (?:[.,/]\d+)*
-    (?: (?: \ ?[-+*/^=] | ,\ -?\d | \ ?\\[a-z] | \ ?[a-zA-Z]\b ) (?:(?!\\[)\]])[^$\n])* )? ) )"""
+    (?: (?: (?!\ -\ [a-z]+\ [a-z]{2})\ ?[-+*/^=] | ,\ -?\d
+    | \ ?\\(?!q?quad\b)[a-z] | \ ?[a-zA-Z]\b ) (?:(?!\\[)\]])[^$\n])* )? ) )"""
 )
-_DENIED_BOX = re.compile(r"(?:\b(?:is|be|are|equals?) not|n't(?: be)?)[\s$]*(?:\\\( ?)?\Z")
+_DENIED_BOX = re.compile(
+    r"(?:\b(?:is|be|are|equals?) not|n't(?: be)?)(?!\s*\n\s*\n)[\s$]*(?:\\\( ?)?\Z"
+)
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
@@ -46,13 +49,16 @@ class _Mark(NamedTuple):
     content: str
 
 
-def extract_answer(text: str, *, is_solution: bool = False) -> str | None:
+def extract_answer(
+    text: str, *, is_solution: bool = False, allows_denial: bool = False
+) -> str | None:
     """Return the last marked answer, together with those that form one list with it.
 
     In a row's worked solution, an `Answer:` line does not replace an earlier answer.
+    There, and with `allows_denial`, a box after a negation is an answer like any other.
     """
     text = _TAGS.sub(_convert_tags, _QUOTED_MARKER.sub('""', text))
-    answer, end = _join_marks(text, _list_boxes(text))
+    answer, end = _join_marks(text, _list_boxes(text, allows_denial or is_solution))
     lines: list[_Mark] = []
     for match in list(_LINE.finditer(text, end))[-_MAX_MARK_COUNT:]:
         line, has_label = _read_line(text, match)
@@ -88,13 +94,13 @@ def _convert_tags(match: re.Match[str]) -> str:
     return f"\n{content}\n" if has_marker else rf"\boxed{{{content} }}"
 
 
-def _list_boxes(text: str) -> list[_Mark]:
+def _list_boxes(text: str, allows_denial: bool) -> list[_Mark]:
     boxes = []
     for match in list(BOX.finditer(text))[-_MAX_MARK_COUNT:]:
         content, end = match["digits"] or "", match.end()
         if not content:
             content, end = _read_group(text, end)
-        if _is_denied(match):
+        if not allows_denial and _is_denied(match):
             content = f"not {content}"
         boxes.append(_Mark(match.start(), end, content.strip()))
     return boxes

@@ -22,11 +22,27 @@ _ORDER_REQUEST = re.compile(
         \b(?: in\ (?:[ia]n?[cs]\w+ing|de[cs]\w+ing|that|this)\ order
             | from\ (?:the\ )?(?:least|smallest|lowest|greatest|largest|highest)\ to )
     | (?:find|list|write|give|what\ are)\ (?:out\ )?the\ (?:first|next)\ \w+\ terms
-    | (?:find|give|state|what\ are) \b(?!\ all\b)[^.?!]{0,120}? ,\ respectively(?=[.?]) )\b"""
+    | (?:find|give|state|what\ are) \b(?!\ (?:all|the\ possible)\b)
+        # If one quantity is requested, "respectively" belongs to the given numbers.
+        (?!\ the\ \w+(?<!s)\ (?:between|of|from)\b [^.?!]{0,120}? \b(?:with|if|whose)\b
+            [^.?!]{0,120}? \d\$?,\ respectively)
+        [^.?!]{0,120}? ,\ respectively(?=[.?]) )\b"""
+)
+_CLAUSE_START = re.compile(r"(?i)(?:^|[.?!:,\n]|\b(?:please|then|and))[\s$]*\Z")
+_UNKNOWN_REQUEST = re.compile(
+    r"""(?ix) \b(?:find|determine|compute|what)\b
+    (?: [^.?!]{0,40}? \b(?:all|possible|values?\ of)\b | (?:\ is|\ are)?\ (?:\$|[b-z]\b) )"""
+)
+_NEGATED_REQUEST = re.compile(
+    r"""(?ix) \b(?:find|determine|what|which)\b [^.?!]{0,120}?
+    (?: \b(?:not|cannot|never|excluded|undefined|impossible) | n't )\b"""
 )
 _PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
-_VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|what|how)\b")
-_FORM_REQUEST = re.compile(r"(?i)\s*(expand|factor)(?:i[sz]e)?\b")
+_VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|calculate|what|how)\b")
+_FORM_REQUEST = re.compile(
+    r"""(?isx) \s*(expand|factor)(?:i[sz]e)?\b
+    (?! \ the\ (?:numerator|denominator) | .*\bthe\ (?:\w+\ )?(?:coefficient|term)\b )"""
+)
 # After a number, a percent sign belongs to the problem's data.
 _PERCENT_REQUEST = re.compile(r"(?i)(?<![\d\\])(?<!\d )(?:\bper ?cent|\\?%)")
 
@@ -70,9 +86,18 @@ def is_percentage_requested(prompt: str) -> bool:
 
 
 def is_order_requested(prompt: str) -> bool:
-    """A request before the last question is part of a definition."""
-    matches = _ORDER_REQUEST.finditer(prompt)
-    return any(not _VALUE_REQUEST.search(prompt, match.end()) for match in matches)
+    """Before a question, only an imperative counts, and only if no unknown is requested next."""
+    for match in _ORDER_REQUEST.finditer(prompt):
+        is_imperative = _CLAUSE_START.search(prompt[: match.start()][-20:])
+        later_request = _UNKNOWN_REQUEST if is_imperative else _VALUE_REQUEST
+        if not later_request.search(prompt, match.end()):
+            return True
+    return False
+
+
+def is_exclusion_requested(prompt: str) -> bool:
+    """Whether the question has a negation, as in "What value can x not take?"."""
+    return _NEGATED_REQUEST.search(prompt) is not None
 
 
 def is_proof_requested(prompt: str) -> bool:
@@ -80,7 +105,7 @@ def is_proof_requested(prompt: str) -> bool:
 
 
 def find_requested_form(prompt: str) -> str:
-    """Return "expand" or "factor" if the prompt starts with that request, or ""."""
+    """Return "expand" or "factor" if the prompt starts with that request for its result, or ""."""
     return match[1].lower() if (match := _FORM_REQUEST.match(prompt)) else ""
 
 
