@@ -7,6 +7,7 @@ import re
 import sys
 from collections.abc import Iterator
 from decimal import Decimal, DecimalException
+from fractions import Fraction
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.python_problems.reference import CaseReference, build_module
@@ -18,6 +19,10 @@ DEFAULT_TOLERANCE = 1e-6
 # A large float cannot meet an absolute error.
 _MIN_RELATIVE_ERROR = 1e-12
 _MIN_ROUNDED_PLACE_COUNT = 6
+_MAX_PRINTED_PLACE_COUNT = 100
+# With fewer digits, every number is the rounded value of some `long double`.
+_MIN_LONG_DOUBLE_DIGIT_COUNT = 20
+_LONG_DOUBLE_BIT_COUNT = 64
 _ROUNDED_ERROR, _ROUNDED_RELATIVE_ERROR, _FLOAT_ERROR = map(Decimal, ("1e-6", "1e-9", "1e-14"))
 _FRACTION = re.compile(r"\d\.\d|\de-\d")
 _NUMBER = re.compile(r"[-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?", re.ASCII)
@@ -142,11 +147,25 @@ def _has_expected_digits(actual_text: str, expected_text: str) -> bool:
     except DecimalException:
         return False
     _, digits, exponent = expected.as_tuple()
-    is_float = len(digits) <= sys.float_info.dig + 2
+    is_float = len(digits) <= sys.float_info.dig + 2 or _is_printed_float(expected)
     if is_float and int(exponent) <= -_MIN_ROUNDED_PLACE_COUNT:
         return difference <= max(_ROUNDED_ERROR, abs(expected) * _ROUNDED_RELATIVE_ERROR)
     float_error = abs(expected) * _FLOAT_ERROR * is_float
     return difference < Decimal(f"0.5e{exponent}") + float_error
+
+
+def _is_printed_float(number: Decimal) -> bool:
+    """Whether `number` is a `double` or `long double`, rounded or padded as by `%.20f`."""
+    _, digits, exponent = number.as_tuple()
+    place_count = -int(exponent)
+    if not _MIN_ROUNDED_PLACE_COUNT <= place_count <= _MAX_PRINTED_PLACE_COUNT:
+        return False
+    is_long = len(digits) >= _MIN_LONG_DOUBLE_DIGIT_COUNT
+    bit_count = _LONG_DOUBLE_BIT_COUNT if is_long else sys.float_info.mant_dig
+    spacing = Fraction(2) ** (math.frexp(number)[1] - bit_count)
+    error = abs(Fraction(number) - round(Fraction(number) / spacing) * spacing)
+    # The complete expansion of a number such as 2**-40 is an exact answer.
+    return 2 * error * 10**place_count <= 1 if error else digits[-1] == 0
 
 
 def _iterate_token_blocks(text: str) -> Iterator[list[str]]:
