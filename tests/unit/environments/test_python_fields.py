@@ -26,6 +26,10 @@ LEETCODE = {
     "input_output": [{"input": "n = -3", "output": "-6"}],
 }
 TEST = "def test_double():\n    {}"
+TEST_CASE = "import unittest\nclass Cases(unittest.TestCase):\n def test_a(self): {}"
+CALLED_CHECK = CHECK + "check(double)"
+INPUT_SCRIPT = "test_input = {}\nassert double(test_input) == 2 * test_input"
+HELPER = "def check_equal(a, b): assert a == b\ncheck_equal(double(1), 2)"
 FUNCTION = "def double(n):\n    return 2 * {}"
 METHOD = "class Solution:\n    def double(self, n):\n        return 2 * {}"
 SCRIPT = "n = int(input())\nprint(2 * {})"
@@ -49,6 +53,15 @@ def environment():
         (CASES | {"verification_info": {"language": "python", "test_cases": EXTRA_CASES}}, SCRIPT),
         (CASES | {"inputs": ["-3"], "outputs": ["-6"]}, SCRIPT),
         (LEETCODE, METHOD),
+        *(
+            ({"question": "?", "tests": first, "hidden_tests": second}, FUNCTION)
+            for first, second in [
+                (TEST_CASE.format(EXTRA), TEST_CASE.format(BASE)),
+                (CALLED_CHECK.format(-3), CALLED_CHECK.format(1)),
+                (INPUT_SCRIPT.format(-3), INPUT_SCRIPT.format(1)),
+                (HELPER, "check_equal(double(-3), -6)"),
+            ]
+        ),
         (HUMAN_EVAL | {"hidden_tests": ["assert candidate(-3) == -6"]}, FUNCTION),
         (
             {"question": "?", "tests": TEST.format(EXTRA), "visible_tests": TEST.format(BASE)},
@@ -75,6 +88,7 @@ def test_a_program_must_pass_the_tests_of_every_field(environment, row, program)
         (CASES | {"unit_tests": [EXTRA]}, "unit_tests"),
         (CASES | {"hidden_tests": [{"stdin": "-3"}]}, "hidden_tests"),
         ({"question": "?", "test": f"N = 1\n{TEST.format(BASE)}", "my_tests": "N = 2 == 2"}, "`N`"),
+        ({"question": "?", "tests": [CHECK.format(-3), CALLED_CHECK.format(1)]}, "`check`"),
         (CASES | {"figure": "1.png"}, "figure"),
     ],
 )
@@ -128,12 +142,14 @@ def find_skip_reason(environment, tests):
     ("tests", "reason"),
     [
         ("@pytest.fixture(scope='module')\ndef n(): return []", "scope='module'"),
+        ("@pytest.fixture(scope='module')\ndef n(): return 2", ""),
         ("from pytest import fixture as x\n@x(name='n')\ndef m(): return 1", "name='n'"),
         ("@pytest.mark.parametrize('n', [2], indirect=True)\ndef test_b(n): f(n)", "indirect"),
         ("@pytest.mark.xfail(raises=KeyError)\ndef test_b(): f(1)", "raises=KeyError"),
         ("@pytest.mark.filterwarnings('error')\ndef test_b(): f(1)", "filterwarnings"),
         ("def test_b():\n with pytest.raises(KeyError, check=bool): f(1)", "check=bool"),
         ("def test_b():\n with pytest.warns(UserWarning): f(1)", "pytest.warns"),
+        ("def test_b():\n typename = 'list'\n assert f([2]) != typename", ""),
         ("def setUpModule(): pass", "setUpModule"),
         ("class Checks:\n __test__ = True", "__test__"),
         ("class A(unittest.TestCase):\n @pytest.fixture\n def n(self): pass", "class A"),
@@ -173,6 +189,18 @@ def test_approx_compares_as_pytest_does(environment, result, expected, score):
         ("def test_a():\n for n in range(10**6): assert abs(f(n) - 2 * n) < 1", True),
         ("n = 0\nwhile n < 10**6:\n n += 1\n assert f(n) == 2 * n", True),
         ("for n in range(1000): assert f(n) == 2 * n", False),
+        (
+            "def test_a():\n with pytest.raises(ValueError):\n  for n in range(10**6): f(3 - n)",
+            False,
+        ),
+        (
+            "def test_a():\n try: f(-1)\n except ValueError: pass\n"
+            " for n in range(10**6): assert f(n) == n",
+            True,
+        ),
+        ("n = 0\ntry:\n while n < 10**6:\n  n += 1\n  f(n)\nexcept KeyError: assert n == 3", False),
+        ("a = [2, 1]\nwhile len(a) > 0: n = f(a)\nassert n == 2", False),
+        ("a = [2, 1]\nwhile a != []: n = f(a)\nassert n == 2", False),
         ("n = 9\nwhile n != 1: n = f(n)\nassert f(2) == 1", False),
         pytest.param(
             "n = 0\nwhile n < 10**6: n = f(n)\nassert n == 10**6",

@@ -2,7 +2,7 @@
 
 import ast
 
-from rollex.environments.python_problems.syntax import parse_module
+from rollex.environments.python_problems.syntax import list_names, parse_module
 from rollex.environments.sandbox import Sandbox
 from rollex.environments.sandbox.runner import MAX_ROUND_TRIP_COUNT
 
@@ -52,12 +52,20 @@ def makes_too_many_calls(sandbox: Sandbox, tests: str, names: list[str]) -> bool
 
 
 def _may_end_by_other_result(node: ast.AST) -> bool:
-    """A stub is never `None` or of a given type, and never raises."""
-    if isinstance(node, ast.While) and not isinstance(node.test, ast.Compare):
-        return True
-    parts = ast.walk(node.test) if isinstance(node, ast.While) else ()
-    return isinstance(node, ast.Break) or any(
-        isinstance(each, ast.Is | ast.IsNot) for each in parts
+    """A stub is never `None` or of a given type, never raises, and changes no argument."""
+    if isinstance(node, ast.Try | ast.With):
+        return any(
+            _may_repeat_often(each) or isinstance(each, ast.Return) for each in ast.walk(node)
+        )
+    if not isinstance(node, ast.While):
+        return isinstance(node, ast.Break)
+    parts = list(ast.walk(node))
+    assigned = {n.id for n in parts if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Store)}
+    return (
+        not isinstance(node.test, ast.Compare)
+        or assigned.isdisjoint(list_names([node.test]))
+        or any(isinstance(each, ast.Call) for each in ast.walk(node.test))
+        or any(isinstance(each, ast.Is | ast.IsNot | ast.Try) for each in parts)
     )
 
 

@@ -35,21 +35,33 @@ def _iterate_unsupported_uses(tests: ast.Module) -> Iterator[str]:
         if member in _UNSUPPORTED_MARKS or not (is_mark or member.split(".")[0] in _KEYWORDS):
             yield ast.unparse(node)
     fixtures = []
+    # The scope of a fixture that only returns an immutable constant has no effect.
+    constant_decorators: set[ast.expr] = set()
     for node in ast.walk(tests):
         match node:
             case ast.Call(function) if function in members:
-                yield from _iterate_unsupported_keywords(node, members[function])
+                uses = _iterate_unsupported_keywords(node, members[function])
+                is_constant = node in constant_decorators and members[function] == "fixture"
+                yield from (use for use in uses if not (is_constant and use.startswith("scope=")))
             case ast.FunctionDef(name) | ast.AsyncFunctionDef(name):
                 fixtures += [name] * _uses_member(node.decorator_list, members, "fixture")
+                if _returns_constant(node.body):
+                    constant_decorators.update(node.decorator_list)
                 is_async_test = isinstance(node, ast.AsyncFunctionDef) and name.startswith("test")
                 if is_async_test or _UNSUPPORTED_NAME.fullmatch(name):
                     yield f"{'async ' * is_async_test}def {name}"
+            case ast.Name("typename"):
+                pass
             case ast.Name(name) | ast.Attribute(attr=name) if _UNSUPPORTED_NAME.fullmatch(name):
                 yield name
             case ast.ClassDef() if not _is_supported_class(node, members):
                 yield f"class {node.name}"
     # A fixture of a class may override one of the module.
     yield from (f"def {name}" for name, count in Counter(fixtures).items() if count > 1)
+
+
+def _returns_constant(body: list[ast.stmt]) -> bool:
+    return isinstance(body[0], ast.Return) and isinstance(body[0].value, ast.Constant)
 
 
 def _iterate_unsupported_keywords(call: ast.Call, member: str) -> Iterator[str]:

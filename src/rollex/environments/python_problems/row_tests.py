@@ -1,5 +1,6 @@
 """Finds a row's tests in the fields and encodings of published data sets."""
 
+import ast
 import base64
 import json
 import pickletools
@@ -9,6 +10,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from rollex.environments.problem_files import Row, UnsolvableRowError
+from rollex.environments.python_problems.syntax import list_statements
 
 # A row's tests are those of all these fields.
 TEST_FIELDS = (
@@ -138,18 +140,27 @@ def list_test_fields(row: Row, *, includes_other_fields: bool) -> list[str]:
                 "as those of EvalPlus on the Hugging Face Hub do"
             )
         is_table = name == "inputs" and isinstance(fields.get("outputs"), list)
-        if is_table or (_OTHER_TEST_FIELD.fullmatch(name.lower()) and not _is_prose(value)):
+        if is_table or (_OTHER_TEST_FIELD.fullmatch(name.lower()) and not _is_prose(name, value)):
             names.append(name)
     return names
 
 
-def _is_prose(value: object) -> bool:
+def _is_prose(name: str, value: object) -> bool:
     """Whether `value` is a label or a description, and neither data nor source that asserts."""
     if isinstance(value, list):
-        return all(map(_is_prose, value))
+        return all(_is_prose(name, item) for item in value)
     return isinstance(value, str) and not (
-        _JSON_START.match(value) or _PACKED.fullmatch(value) or _ASSERTION.search(value)
+        _JSON_START.match(value)
+        or _PACKED.fullmatch(value)
+        or _ASSERTION.search(value)
+        or (name.lower() != "examples" and _has_several_calls(value))
     )
+
+
+def _has_several_calls(source: str) -> bool:
+    """A test may assert through a helper, as in `check_equal(f(3), 6)`."""
+    nodes = (node for statement, _ in list_statements(source) for node in ast.walk(statement))
+    return sum(isinstance(node, ast.Call) for node in nodes) > 1
 
 
 def has_test_fields(row: Row) -> bool:

@@ -69,7 +69,7 @@ def join_sources(sources: list[str]) -> str:
         for module in modules
     ]
     # The statements of a script have run before the next source rebinds their names.
-    if not any(_DEFERRED_NAME.match(name) for names in bindings for name in names):
+    if not any(_has_deferred_tests([statement for statement, _ in each]) for each in modules):
         return "\n".join(sources)
     parts, earlier = [], dict[str, str]()
     for index, (source, names) in enumerate(zip(sources, bindings, strict=True)):
@@ -83,6 +83,30 @@ def join_sources(sources: list[str]) -> str:
         parts.append(source)
         earlier = names | earlier
     return "\n".join(parts)
+
+
+def _has_deferred_tests(statements: list[ast.stmt]) -> bool:
+    """Whether `statements` define a test or a `check` that they do not run themselves."""
+    nodes = [node for statement in statements for node in ast.walk(statement)]
+    read_names = {n.id for n in nodes if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Load)}
+    script = [each for each in statements if not isinstance(each, Definition)]
+    calls = {ast.unparse(each) for each in script if isinstance(each, ast.Expr)}
+
+    def is_deferred(statement: ast.stmt) -> bool:
+        names = set(filter(_DEFERRED_NAME.match, _list_defined_names(statement)))
+        match statement:
+            case ast.ClassDef(body=body):
+                methods = [each.name for each in body if isinstance(each, ast.FunctionDef)]
+                return bool(names) or any(name.startswith("test") for name in methods)
+            case ast.FunctionDef(name="check"):
+                return "check" not in list_names(script)
+            case ast.FunctionDef(name=name):
+                return bool(names) and f"{name}()" not in calls
+            case ast.Assign(value=ast.Lambda() | ast.Call() | ast.Name()):
+                return not names <= read_names
+        return False
+
+    return any(map(is_deferred, statements))
 
 
 def _list_defined_names(statement: ast.stmt) -> list[str]:
