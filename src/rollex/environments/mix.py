@@ -1,5 +1,6 @@
 """Several problem sets in one run, each with an environment of its own."""
 
+import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
@@ -21,6 +22,7 @@ from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, Weight
 
 MAX_SET_COUNT = 32
+_WORD = re.compile(r"[\u3040-\u9fff]|(?<![\\\w])[^\W\d_]{2,}")
 
 
 class SetOptions(PluginSpec, frozen=True, forbid_unknown_fields=True):
@@ -137,6 +139,7 @@ def _iterate_keys(problems: list[Problem]) -> Iterator[tuple[Problem, object]]:
     """Yield each prompt, and a key of its question and answer that no template changes.
 
     The template is the lines that all `problems` have, such as an instruction or a system message.
+    If the other lines are only an operand, the adjacent line states the task and is in the key.
     """
 
     def list_lines(problem: Problem) -> list[str]:
@@ -148,7 +151,12 @@ def _iterate_keys(problems: list[Problem]) -> Iterator[tuple[Problem, object]]:
         template.intersection_update(list_lines(problem) if template else ())
     for problem in problems:
         yield problem, problem.prompt
-        question = " ".join(line for line in list_lines(problem) if line and line not in template)
+        lines = list(filter(None, list_lines(problem)))
+        question = " ".join(line for line in lines if line not in template)
+        if question and len(list(islice(_WORD.finditer(question), 2))) < 2:
+            start = next(index for index, line in enumerate(lines) if line not in template)
+            task = lines[start - 1] if start else next((x for x in lines if x in template), "")
+            question = f"{task} {question}"
         if question and (answer := _find_answer(problem.reference)) is not None:
             yield problem, compute_digest(msgspec.msgpack.encode((question, answer)))
 

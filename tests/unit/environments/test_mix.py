@@ -88,6 +88,25 @@ def test_a_held_out_question_is_found_under_another_template(
         mix.describe_sets(mix.load_problems())
 
 
+@pytest.mark.parametrize("template", ["{task}\n{number}", "{number}\n{task}"])
+@pytest.mark.parametrize(("task", "is_refused"), [("Square it.", False), ("Double it.", True)])
+def test_an_operand_matches_only_with_its_task(tmp_path, template, task, is_refused):
+    def create_set(name, task, **options):
+        rows = [
+            {
+                "prompt": template.format(task=task, number=n),
+                "answer": n * n if "Square" in task else 2 * n,
+            }
+            for n in range(4)
+        ]
+        return {"name": "math", "options": {"path": write_rows(tmp_path / name, rows), **options}}
+
+    exam = create_set("exam", task, instruction="Use a box.") | {"is_held_out": True}
+    mix = MixEnvironment(exam=exam, train=create_set("train", "Double it."))
+    with pytest.raises(ConfigError, match="shares a prompt") if is_refused else nullcontext():
+        mix.describe_sets(mix.load_problems())
+
+
 def test_commands_can_name_a_set_with_dots_and_slashes():
     values = {}
     apply_overrides(values, parse_assignments(['set_weights."aime-v1.5"=0', "set_weights.b=1"]))
