@@ -64,8 +64,7 @@ def iterate_rows(
     that of their concatenation.
     """
     full_path = Path(path).expanduser()
-    pattern_matches = glob.iglob(str(full_path), recursive=True)  # noqa: PTH207
-    matches = [] if full_path.exists() else sorted(pattern_matches)
+    matches = [] if full_path.exists() else _list_matches(full_path)
     progress, name = ProgressLog("read"), path
     try:
         if sha256 is not None and (digest := _hash_files(matches or [path])) != sha256.lower():
@@ -77,6 +76,13 @@ def iterate_rows(
                     progress.add_row(location)
     except (OSError, EOFError, zlib.error) as error:
         raise ProblemFileError(f"cannot read {name}: {error}") from error
+
+
+def _list_matches(pattern: Path) -> list[str]:
+    """The name of an existing directory, such as `data [v2]`, is no pattern."""
+    if directory := next((each for each in pattern.parents if each.is_dir()), None):
+        pattern = glob.escape(str(directory)) / pattern.relative_to(directory)
+    return sorted(glob.iglob(str(pattern), recursive=True))  # noqa: PTH207
 
 
 def _hash_files(names: list[str]) -> str:

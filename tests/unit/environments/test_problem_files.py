@@ -136,3 +136,14 @@ def test_a_file_is_never_in_memory_whole(tmp_path, monkeypatch, caplog, suffix):
     finally:
         tracemalloc.stop()
     assert "read 299 rows" in caplog.text
+
+
+@pytest.mark.parametrize("pattern", ["data [v2]/*.jsonl", "data [v2]/**/a.jsonl"])
+@pytest.mark.parametrize("is_absolute", [False, True])
+def test_an_existing_directory_is_no_pattern(tmp_path, monkeypatch, pattern, is_absolute):
+    for name in ("data [v2]", "data 2"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.jsonl").write_text(json.dumps({"name": name}))
+    monkeypatch.chdir(tmp_path)
+    path = str(tmp_path / pattern) if is_absolute else pattern
+    assert [row for _, row in row_files.iterate_rows(path)] == [{"name": "data [v2]"}]
