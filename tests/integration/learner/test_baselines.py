@@ -111,6 +111,19 @@ async def test_single_members_are_a_signal_only_if_no_group_compares_rewards(
     assert harness.state.batches.signal_gap.step_count == (4 if has_whole_groups else 0)
 
 
+@pytest.mark.parametrize("settings", [{}, {"max_context_lag": None}])
+@pytest.mark.parametrize("has_whole_groups", [False, True])
+async def test_single_members_are_no_signal_with_the_default_baseline(settings, has_whole_groups):
+    harness = await create_harness(**settings)
+    for step in range(4):
+        samples = await seal_rewards(harness, harness.lease_tasks(GROUP_SIZE)[:1], [step % 2.0])
+        assert [sample.advantage for sample in samples] == [0]
+        if has_whole_groups:
+            await seal_rewards(harness, harness.lease_tasks(GROUP_SIZE), [1.0] * GROUP_SIZE)
+        await harness.publish_version()
+    assert harness.state.batches.signal_gap.step_count == 4
+
+
 async def test_whole_group_is_compared_only_with_itself_by_default():
     samples = await train_step(await create_harness(), [1.0] * 4 + [1.0, 1.0, 0.0, 0.0])
     advantages = [sample.advantage for sample in samples]

@@ -50,3 +50,11 @@ def test_list_of_released_checkpoints_is_bounded(monkeypatch):
     harness.is_external = True
     publish_checkpoints(harness, 300)
     assert 256 <= len(list_released_uris(harness)) <= 258
+
+
+def test_default_bound_of_released_checkpoints():
+    harness = CheckpointHarness()
+    harness.is_external = True
+    harness.root.known_checkpoint_uris = [f"released-{index}" for index in range(17_000)]
+    publish_checkpoints(harness, 3)
+    assert 16_384 <= len(list_released_uris(harness)) <= 16_386
