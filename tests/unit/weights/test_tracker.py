@@ -139,6 +139,8 @@ async def test_valuable_worker_gets_more_sources_while_bandwidth_is_scarce(gatew
     await wait_until(lambda: len(server.sources) == len(laptop.sources) == 4)
     laptop.has_open_port = False
     await gateway.publish_versions(2)
+    # A repair after the first version can link the server before the laptop counts as late.
+    await wait_until(lambda: len(laptop.sources) <= 2)
     await wait_until(lambda: len(server.sources) == swarm.MAX_SOURCE_COUNT)
     assert len(laptop.sources) <= 2
 
