@@ -94,6 +94,26 @@ def test_a_field_that_cannot_be_used_refuses_its_row(fields, name):
         ENVIRONMENT._parse_row({"question": QUESTION, "answer": 1} | fields)
 
 
+@pytest.mark.parametrize(
+    "question", ["What is 5 - 4?", "Compute the following: 5 - 4.", "Find the x for which 2x = 2."]
+)
+@pytest.mark.parametrize(
+    "fields",
+    [{"candidates": ["I get 8", "I get 9"]}, {"wrong_answer": "8"}, {"options": ["no_calculator"]}],
+)
+def test_metadata_gives_no_choices_to_a_question_that_selects_none(question, fields):
+    row = {"question": question, "answer": 1}
+    assert ENVIRONMENT._parse_row(row | fields) == ENVIRONMENT._parse_row(row)
+
+
+@pytest.mark.parametrize(
+    "question", [QUESTION, "Of these, which is prime?", "Say which of them is prime."]
+)
+def test_candidates_are_choices_if_the_question_selects_one(question):
+    row = {"question": question, "candidates": ["30", "31"], "answer": 1}
+    assert list_rewards(ENVIRONMENT._parse_row(row), ["B", "1"]) == [1, 0]
+
+
 def test_an_index_that_counts_from_1_refuses_its_file():
     with pytest.raises(ProblemFileError, match="choices from 1"):
         ENVIRONMENT._parse_row({"question": QUESTION, "choices": list("pqrstuvwxyz"), "answer": 11})

@@ -19,7 +19,10 @@ _LIST_FIELD = re.compile(
     r"(?:(?:answer|multiple|mc|question|labell?ed)_?)?(?:choice|option|candidate|alternative)s?"
     r"(?:_list|_texts?)?|endings"
 )
-_CHOICE_QUESTION = re.compile(r"(?i)\b(?:which|following|choose|select)\b")
+_CHOICE_QUESTION = re.compile(
+    r"""(?imx) (?:^|[.?!:]\ ) \ * (?:which|choose|select)\b | ,\ which\b [^.?!,]{0,200} \?
+    | \bwhich\ (?:of|one)\b | \b(?:among|from)\ the\ following\b"""
+)
 _COLUMN = re.compile(r"(?:(?:choice|option|answer)[_ ]?|op(?=\D))([a-j0-9])|([a-j])")
 # They give no position, so the correct choice would have a fixed one.
 _UNORDERED_FIELD = re.compile(r"(?:distractor|(?:incorrect|wrong)[_ ]answer)s?(?:[_ ]?\d)?")
@@ -103,10 +106,10 @@ def _is_metadata(name: str, value: object, answer: object, is_selection: bool) -
             or all(len(str(key)) < 4 for key in value)
             or "choice" in name
         )
-    if "candidate" not in name or not isinstance(value, list) or is_selection:
+    if not isinstance(value, list) or is_selection:
         return False
-    is_position = type(answer) is int and 0 <= answer <= len(value)
-    return not (is_position or str(answer) in [*map(str, value), *ascii_uppercase])
+    is_named = str(answer) in [*map(str, value), *ascii_uppercase]
+    return not is_named and ("candidate" in name or (name == "options" and len(value) == 1))
 
 
 def _find_columns(fields: Row, question: str, answer: object) -> dict[str, str]:
