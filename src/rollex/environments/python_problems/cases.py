@@ -20,8 +20,6 @@ DEFAULT_TOLERANCE = 1e-6
 _MIN_RELATIVE_ERROR = 1e-12
 _MIN_ROUNDED_PLACE_COUNT = 6
 _MAX_PRINTED_PLACE_COUNT = 100
-# With fewer digits, every number is the rounded value of some `long double`.
-_MIN_LONG_DOUBLE_DIGIT_COUNT = 20
 _LONG_DOUBLE_BIT_COUNT = 64
 _ROUNDED_ERROR, _ROUNDED_RELATIVE_ERROR, _FLOAT_ERROR = map(Decimal, ("1e-6", "1e-9", "1e-14"))
 _FRACTION = re.compile(r"\d\.\d|\de-\d")
@@ -160,9 +158,7 @@ def _is_printed_float(number: Decimal) -> bool:
     place_count = -int(exponent)
     if not _MIN_ROUNDED_PLACE_COUNT <= place_count <= _MAX_PRINTED_PLACE_COUNT:
         return False
-    is_long = len(digits) >= _MIN_LONG_DOUBLE_DIGIT_COUNT
-    bit_count = _LONG_DOUBLE_BIT_COUNT if is_long else sys.float_info.mant_dig
-    spacing = Fraction(2) ** (math.frexp(number)[1] - bit_count)
+    spacing = Fraction(2) ** (math.frexp(number)[1] - _LONG_DOUBLE_BIT_COUNT)
     error = abs(Fraction(number) - round(Fraction(number) / spacing) * spacing)
     # The complete expansion of a number such as 2**-40 is an exact answer.
     return 2 * error * 10**place_count <= 1 if error else digits[-1] == 0
