@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 363 dropped every request that a question follows, removed subscripts unread, and let an answer declare a variable.
 
-**Fix.** An imperative counts unless the later question asks for an unknown, as "Find all n" does. Subscripts give the order of terms. A name that the prompt applies stays a function, unless the reference has it without an argument.
+**Fix.** An imperative counts unless the later question asks for an unknown, as "Find all n" does. Subscripts give the order of terms. A name that the prompt applies stays a function, unless the reference, or both the prompt and the answer, have it without an argument. A first version ignored the prompt's, and refused `(1+r)^t P` for `P(1+r)^t`.
 
 **Cost.** None.
 

@@ -8,6 +8,7 @@ from rollex import Problem, Score
 from rollex.environments.math_problems import MathEnvironment
 from rollex.environments.problem_files import UnsolvableRowError
 from tests.support.known_issues import mark_known_issue
+from tests.support.problems import write_rows
 from tests.unit.environments.test_math_context import CHOICES, check_rewards, format_boxes
 from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
 
@@ -173,6 +174,7 @@ def test_a_form_or_negation_of_something_else_keeps_the_reward(prompt, reference
 
 def test_an_answer_cannot_make_a_function_a_variable():
     check_rewards(0, "f(x+1)", format_boxes("fx+f"), "Let $f(x)$ be a function. Shift it by 1.")
+    check_rewards(1, "P(1+r)^t", format_boxes("(1+r)^t P"), "Find the balance $P(t)$ of $P$.")
 
 
 def test_a_proof_with_a_calculation_is_loaded():
@@ -213,3 +215,9 @@ def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
 )
 def test_prose_counts_by_its_meaning(expected, reference, completion):
     check_rewards(expected, reference, [completion])
+
+
+@mark_known_issue("a number word with a noun is taken for a count in prose")
+def test_a_text_reference_may_start_with_a_number_word(tmp_path):
+    rows = [{"question": "What is the locus?", "answer": each} for each in ("Two circles", "x=1")]
+    assert len(MathEnvironment(write_rows(tmp_path / "a.jsonl", rows)).load_problems()) == 2

@@ -83,7 +83,10 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], prompt: st
     # A letter without an argument is a variable, but an answer cannot overrule the prompt's `f(x)`.
     bare_names = _BARE_NAME.findall(" ".join(texts[: len(references)]))
     answer_names = _BARE_NAME.findall(" ".join(texts[len(references) :]))
-    bare_names += [name for name in answer_names if f"{name}(" not in prompt]
+    prompt_names = _BARE_NAME.findall(" , ".join(list_formulas(prompt))) if answer_names else []
+    bare_names += [
+        each for each in answer_names if f"{each}(" not in prompt or each in prompt_names
+    ]
     function_names = list_function_names(prompt).difference(bare_names)
     terms = [parse_expression(text, is_real, function_names) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
