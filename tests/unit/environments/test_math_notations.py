@@ -92,6 +92,9 @@ def test_a_product_in_the_prompt_changes_no_score():
         ("Take 4, 1, 2 and sort them in increasing order. What is the result?", 0),
         ("Find the distance between tangent circles with radii 3 and 4, respectively.", 1),
         ("Find the possible third sides if two sides are 3 and 4, respectively.", 1),
+        ("Arrange the data in increasing order. What are the modes?", 1),
+        ("Arrange 3, 7, x in increasing order to get a progression. What can x be?", 1),
+        ("List the roots from least to greatest. What are they?", 0),
         ("Find the remainders modulo 3, 5 and 7, respectively.", 0),
         ("Find the first three terms of the sequence.", 0),
         ("Three numbers are in increasing order. Find all values of the first.", 1),
@@ -106,6 +109,9 @@ def test_subscripts_give_the_order_of_terms():
     prompt = "Find the first three terms."
     check_rewards(1, "1, 3, 5", format_boxes("a_3=5, a_2=3, a_1=1"), prompt)
     check_rewards(0, "1, 3, 5", format_boxes("a_3=1, a_2=3, a_1=5"), prompt)
+    prompt = "Find $a_5$ and $a_2$, respectively."
+    check_rewards(1, "10, 4", format_boxes("a_5=10, a_2=4"), prompt)
+    check_rewards(0, "10, 4", format_boxes("a_5=4, a_2=10"), prompt)
 
 
 def test_a_box_without_braces_has_its_whole_number():

@@ -69,6 +69,8 @@ def test_outputs_compare_by_token(score_program, expected_output, output, expect
     [
         ("The relative error may be 1e-6.", "", "1000000001.5", 1),
         ("It is correct if |a - b| / b < 10^{-6}.", "", "1000000001.5", 1),
+        ("Print 11 significant digits.", "", "1.00000e9", 0),
+        ("The most significant digit comes first.", "", "1.00000e9", 0),
         ("Print 6 significant digits.", "", "1.00000e9", 1),
         ("The error may be 0.01.", "", "1000000000.51", 1),
         ("The till has a precision of 0.01.", "", "1000000000.51", 0),

@@ -83,7 +83,7 @@ class _Comparison:
             and "(" not in self._text[:2]
             and prompts.is_order_requested(self._prompt)
         ):
-            actual = self._parse(_format_sequence(actual.text))
+            actual = self._parse(_format_sequence(actual.text, self._prompt))
         # Beside a choice's value, a lower-case letter is a variable and no label.
         if len(values) == 3 and re.fullmatch("[a-z]", actual.text):
             values = values[:1]
@@ -287,11 +287,15 @@ class _Comparison:
         return is_alike and compare_expressions(first, second, timeout_s, self._prompt)
 
 
-def _format_sequence(text: str) -> str:
-    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list in that order, or that of subscripts."""
+def _format_sequence(text: str, prompt: str) -> str:
+    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list in that order, and terms by subscript."""
     text = re.sub(r"^\\\{(.*)\\\}$", r"\1", re.sub(r",? (?:or|and) ", ", ", text))
     terms = [_INDEXED_TERM.fullmatch(item.strip()) for item in text.split(",")]
-    if all(terms) and len(set(_ITEM_NAME.findall(text))) == 1:
+    if (
+        all(terms)
+        and prompts.are_terms_requested(prompt)
+        and len(set(_ITEM_NAME.findall(text))) == 1
+    ):
         ordered = sorted(filter(None, terms), key=lambda term: int(term["index"]))
         text = ", ".join(term[0] for term in ordered)
     return _ITEM_NAME.sub("", text) if len(set(_ITEM_NAME.findall(text))) == 1 else text

@@ -29,10 +29,14 @@ _ORDER_REQUEST = re.compile(
         [^.?!]{0,120}? ,\ respectively(?=[.?]) )\b"""
 )
 _CLAUSE_START = re.compile(r"(?i)(?:^|[.?!:,\n]|\b(?:please|then|and))[\s$]*\Z")
-_UNKNOWN_REQUEST = re.compile(
-    r"""(?ix) \b(?:find|determine|compute|what)\b
-    (?: [^.?!]{0,40}? \b(?:all|possible|values?\ of)\b | (?:\ is|\ are)?\ (?:\$|[b-z]\b) )"""
+# A request for the ordered list itself, or for the working, is no other question.
+_OTHER_REQUEST = re.compile(
+    r"""(?ix) \b(?:find|determine|compute|calculate|what|how)\b
+    (?! \ (?:do\ |did\ )?you\b | \ (?:are\ they|them)\b | (?:\ is|\ are)?\ (?:the|your)
+        \ (?:(?:resulting|sorted|ordered|final|correct)\ )?(?:result|list|order|sequence|answer)
+        \ ?[.?] )"""
 )
+_TERM_REQUEST = re.compile(r"(?i)\bthe (?:first|next) \w+ terms\b")
 _NEGATED_REQUEST = re.compile(
     r"""(?ix) \b(?:find|determine|what|which)\b [^.?!]{0,120}?
     (?: \b(?:not|cannot|never|excluded|undefined|impossible) | n't )\b"""
@@ -86,13 +90,17 @@ def is_percentage_requested(prompt: str) -> bool:
 
 
 def is_order_requested(prompt: str) -> bool:
-    """Before a question, only an imperative counts, and only if no unknown is requested next."""
+    """Before a question, only an imperative counts, and only if the question asks for its list."""
     for match in _ORDER_REQUEST.finditer(prompt):
         is_imperative = _CLAUSE_START.search(prompt[: match.start()][-20:])
-        later_request = _UNKNOWN_REQUEST if is_imperative else _VALUE_REQUEST
+        later_request = _OTHER_REQUEST if is_imperative else _VALUE_REQUEST
         if not later_request.search(prompt, match.end()):
             return True
     return False
+
+
+def are_terms_requested(prompt: str) -> bool:
+    return _TERM_REQUEST.search(prompt) is not None
 
 
 def is_exclusion_requested(prompt: str) -> bool:

@@ -25,7 +25,8 @@ _STATED_ERROR = re.compile(
 )
 _POSSIBLE_ERROR = re.compile(
     r"(?i)\b(?:10[\s^{(]{1,4}|1\W?e\W{0,4})[-\N{MINUS SIGN}]\W{0,3}\d|\b(?:absolute|relative) error"
-    r"|\bsignificant (?:digit|figure)|\bat least \w+ (?:digits after|decimal)|\berror of at most"
+    r"|\b(?:[1-6]|two|three|four|five|six) significant (?:digit|figure)|\berror of at most"
+    r"|\bat least (?:[1-9]|two|three|four|five|six) (?:digits after|decimal)"
 )
 
 
