@@ -115,7 +115,7 @@ def test_subscripts_give_the_order_of_terms():
 
 
 def test_a_box_without_braces_has_its_whole_number():
-    check_rewards(0, "5", [r"\boxed 5.5", r"\boxed 5,000", r"\boxed 5/2"])
+    check_rewards(0, "5", [r"\boxed 5.5", r"\boxed 5,000", r"\boxed 5/2", r"\boxed 5 \quad 6"])
     check_rewards(0, "5", [r"$\boxed 5, 4$", r"\(\boxed 5 + x\)", r"\boxed 5x", r"\boxed 5\pi"])
     check_rewards(1, "5", [r"\boxed 5.", r"\boxed 5, as claimed", r"\boxed 5 \quad as claimed"])
 

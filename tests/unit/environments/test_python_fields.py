@@ -53,6 +53,7 @@ def environment():
         (CASES | {"verification_info": {"language": "python", "test_cases": EXTRA_CASES}}, SCRIPT),
         (CASES | {"inputs": ["-3"], "outputs": ["-6"]}, SCRIPT),
         (LEETCODE, METHOD),
+        (MBPP | {"test": EXTRA, "sample_tests": "print(double(int(input())))"}, FUNCTION),
         *(
             ({"question": "?", "tests": first, "hidden_tests": second}, FUNCTION)
             for first, second in [

@@ -145,7 +145,12 @@ def _has_expected_digits(actual_text: str, expected_text: str) -> bool:
     except DecimalException:
         return False
     _, digits, exponent = expected.as_tuple()
-    is_float = len(digits) <= sys.float_info.dig + 2 or _is_printed_float(expected)
+    is_float = len(digits) <= sys.float_info.dig + 2
+    if not is_float and _is_printed_float(expected):
+        # Two integers that are both written in full are exact.
+        is_short = len(actual.as_tuple().digits) <= sys.float_info.dig + 2
+        is_rounded = is_short or expected != int(expected)
+        return difference <= max(_ROUNDED_ERROR, abs(expected) * _FLOAT_ERROR * is_rounded)
     if is_float and int(exponent) <= -_MIN_ROUNDED_PLACE_COUNT:
         return difference <= max(_ROUNDED_ERROR, abs(expected) * _ROUNDED_RELATIVE_ERROR)
     float_error = abs(expected) * _FLOAT_ERROR * is_float

@@ -158,9 +158,10 @@ def _is_prose(name: str, value: object) -> bool:
 
 
 def _has_several_calls(source: str) -> bool:
-    """A test may assert through a helper, as in `check_equal(f(3), 6)`."""
+    """A test may assert through a helper, as in `check_equal(f(3), 6)`. A driver reads input."""
     nodes = (node for statement, _ in list_statements(source) for node in ast.walk(statement))
-    return sum(isinstance(node, ast.Call) for node in nodes) > 1
+    names = [ast.unparse(node.func) for node in nodes if isinstance(node, ast.Call)]
+    return len(names) > 1 and "input" not in names
 
 
 def has_test_fields(row: Row) -> bool:
