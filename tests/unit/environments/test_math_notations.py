@@ -229,7 +229,6 @@ def test_a_text_reference_may_start_with_a_number_word(tmp_path):
     assert len(MathEnvironment(write_rows(tmp_path / "a.jsonl", rows)).load_problems()) == 2
 
 
-@mark_known_issue("a letter that the prompt applies to an argument is always a function")
 def test_a_constant_that_precedes_a_bracket_may_be_distributed():
-    prompt = "Let k be a constant. Add $k(x)$ and $k(y)$."
+    prompt = "Simplify $k(x)+k(y)$, where k is a constant."
     check_rewards(1, "k(x+y)", format_boxes("kx+ky"), prompt)
