@@ -47,6 +47,11 @@ class Leader:
         return self._select_quorum_value([f.quorum_index for f in self.followers.values()])
 
     @property
+    def follower_apply_lag_ms(self) -> int:
+        """The least lag of a follower's state machine. That of a silent follower counts as 0."""
+        return min(0 if f.is_silent else f.apply_lag_ms for f in self.followers.values())
+
+    @property
     def confirmed_read_round(self) -> int:
         """Reads of this round or an earlier one may run once `commit_index` is applied."""
         if not self.has_committed:

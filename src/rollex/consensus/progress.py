@@ -32,6 +32,10 @@ class Progress:
     def needs_snapshot(self) -> bool:
         return self._sent_index < self._state.log.base_index
 
+    @property
+    def is_silent(self) -> bool:
+        return self._state.now_ms - self.heard_at_ms >= self._state.config.election_timeout_ms
+
     def handle_reply(self, reply: AppendReply) -> None:
         state = self._state
         if reply.incarnation != self._incarnation:

@@ -91,6 +91,10 @@ class Tick(Command[bool]):
     limit: Annotated[int, Meta(ge=16, le=2**16)] = 4096
     # The time since the last tick for which ledger time stood still although verifiers could work.
     paused_ms: Annotated[int, Meta(ge=0, le=60_000)] = 0
+    # When the leader proposed this tick: the age of its oldest committed, unapplied entry.
+    apply_delay_ms: Natural = 0
+    # The apply lag of the more current follower. A silent follower counts as 0.
+    follower_delay_ms: Natural = 0
 
 
 class RegisterStore(Command[None]):

@@ -11,6 +11,7 @@ from rollex.consensus.leader import Leader
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import AppendReply
 from rollex.ledger.client.replica_protocol import NOT_LEADER
+from rollex.ledger.replica.applier import Report
 from rollex.ledger.replica.calls import Call
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.envelopes import decode_log_command
@@ -70,3 +71,27 @@ def test_snapshots_wait_only_for_a_follower_that_is_receiving_the_current_one():
     assert leader.is_sending_snapshot
     leader.followers[1].handle_reply(AppendReply(1, state.term, 1, True, 0, 100, 100, None, 0, 0))
     assert not leader.is_sending_snapshot
+
+
+def test_tick_carries_the_delays_of_the_leader_and_of_the_more_current_follower():
+    core = create_leader()
+    leader, state = core.node.leader, core.node.state
+    jobs = []
+
+    def commit_tick(now_ms):
+        core.advance_time(now_ms)
+        core.take_write()
+        core.node.confirm_write()
+        index = state.log.last_index
+        for sender, lag_ms in (1, 9000), (2, 700):
+            reply = AppendReply(sender, state.term, 1, True, 0, index, index, None, 0, 0, lag_ms)
+            leader.handle_reply(reply)
+        jobs.extend(core.take_jobs())
+        return decode_log_command(list_commands(core)[-1]).command
+
+    ticks = [commit_tick(now_ms) for now_ms in range(200, 8001, 200)]
+    assert (ticks[0].apply_delay_ms, ticks[-1].apply_delay_ms) == (0, 7800)
+    assert ticks[-1].follower_delay_ms == 700
+    for job in jobs:
+        core.handle_report(Report([b""] * len(job.entries), None, True, [], False, 0, {}))
+    assert commit_tick(8200).apply_delay_ms == 0

@@ -177,6 +177,8 @@ class NodeStatus(Struct, frozen=True):
     is_log_readable: bool = True
     # The roles of the servers whose requests have reached this node in the last few seconds.
     client_roles: list[Role] = []
+    # The age of the oldest committed entry that is not applied.
+    apply_delay_ms: int = 0
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""

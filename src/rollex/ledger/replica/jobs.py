@@ -48,11 +48,18 @@ class JobQueue:
         self._watch_ids = itertools.count()
         self._is_feed_polled = False
         self._sent_at_ms = self._progress_at_ms = 0
+        # Each commit index that is not applied, with the time at which `take_jobs` first saw it.
+        self._commit_times_ms: deque[tuple[int, int]] = deque()
 
     @property
     def stall_ms(self) -> int:
         """For how long the applier has had a job without reporting."""
         return self._state.now_ms - self._progress_at_ms if self._unreported else 0
+
+    @property
+    def apply_delay_ms(self) -> int:
+        """The age of the oldest committed entry that is not applied."""
+        return self._state.now_ms - self._commit_times_ms[0][1] if self._commit_times_ms else 0
 
     @property
     def is_restoring(self) -> bool:
@@ -99,6 +106,9 @@ class JobQueue:
     def take_jobs(self, calls: dict[int, Call] | None) -> list[Job]:
         """Return the jobs to send. They remove their own from a leader's `calls`, by log index."""
         jobs: list[Job] = []
+        state, times_ms = self._state, self._commit_times_ms
+        if state.commit_index > (times_ms[-1][0] if times_ms else self.applied_index):
+            times_ms.append((state.commit_index, state.now_ms))
         while True:
             self._add_entries(calls)
             self._add_queries()
@@ -127,6 +137,8 @@ class JobQueue:
             self.applied_index += count < len(pending.job.entries)
             if responder is not None:
                 _send_result(responder, result)
+        while self._commit_times_ms and self._commit_times_ms[0][0] <= self.applied_index:
+            self._commit_times_ms.popleft()
         if pending.feed_responder is not None and report.feed_update is not None:
             self._is_feed_polled = False
             pending.feed_responder.reply(report.feed_update)

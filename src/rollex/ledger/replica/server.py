@@ -531,6 +531,7 @@ class _Replica:
             and self._directories.is_repair_recorded
             and not (node.recovery and node.recovery.may_be_rolled_back),
             client_roles=self._list_client_roles(),
+            apply_delay_ms=self._core.jobs.apply_delay_ms,
             barrier_state=self._get_barrier_state(),
         )
 

@@ -124,8 +124,7 @@ class TransferPolicy:
         state, config = self._node.state, self._node.state.config
 
         def rank_by_readiness(follower: Progress) -> tuple[bool, bool]:
-            is_silent = state.now_ms - follower.heard_at_ms >= config.election_timeout_ms
-            return is_silent, follower.apply_lag_ms > MAX_SUCCESSOR_LAG_MS
+            return follower.is_silent, follower.apply_lag_ms > MAX_SUCCESSOR_LAG_MS
 
         def rank_in_rotation(follower: Progress) -> tuple[bool, bool, int]:
             offset = (follower.peer_index - state.node_index) % config.node_count
