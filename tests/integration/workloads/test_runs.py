@@ -199,16 +199,22 @@ async def test_every_adversary_misbehaves(tmp_path: Path) -> None:
     assert equivocators == set(truths[AdversaryKind.EQUIVOCATE][0].worker_ids)
 
 
-async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path: Path) -> None:
+@pytest.mark.parametrize("cell_count", [1, 2])
+async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path, cell_count):
     # The nodes have fixed ports, so each run of the test uses other loopback addresses.
     prefix = f"127.{random.randrange(16, 255)}.{random.randrange(256)}"
     names = [f"{prefix}.{index}" for index in range(1, 6)]
     hosts = Hosts(
-        ledger=names[:3], gateway=names[:1], verifier=names[1], learner=names[1:3], fleet=names[3:]
+        ledger=names[:3],
+        gateway=names[:cell_count],
+        verifier=names[1],
+        learner=names[1:3],
+        fleet=names[3:],
     )
     fault = format_entries("faults", 'at_s=2, kind="kill", target="ledger:leader", duration_s=1')
     overrides = ["duration_s=8", "measure_until_s=6", "fleet.worker_count=30", fault]
     overrides += ["learner.rank_count=2", "environment.learner_node_count=2"]
+    overrides += [f"environment.{k}={cell_count}" for k in ("cells_per_machine", "gateway_count")]
     workload = load_quiet_workload(*SHORT_RUN, *overrides)
     async with asyncio.TaskGroup() as group:
         for name in names:
@@ -219,7 +225,8 @@ async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path: Path
     check_safety(result)
     assert len(result.observations.truth.machines) == 30
     assert result.observations.history.clock_error_s > 0
-    assert len(result.observations.history.get_records(records.Fault)) == 1
+    [kill] = result.observations.history.get_records(records.Fault)
+    assert kill.disabled_nodes == list(range(kill.disabled_nodes[0], 3 * cell_count, 3))
     assert {seal.rank for seal in result.observations.history.get_records(records.Seal)} == {0, 1}
     assert {
         "ledger-2",

@@ -17,7 +17,7 @@ from rollex.bench.driver.remote import PART_PORT, RANK_SERVER_PORT, Assignment, 
 from rollex.bench.faults.actions import LEARNER, RANKS, VERIFIER
 from rollex.bench.faults.launcher import HostPaths
 from rollex.bench.faults.system import BenchSystem, build_config_overrides
-from rollex.bench.faults.topology import build_cell_values, list_candidates
+from rollex.bench.faults.topology import build_cell_values, get_machine_index, list_candidates
 from rollex.bench.history.files import FILE_SUFFIX, replace_clock_offset
 from rollex.bench.workload.loading import WorkloadError
 from rollex.bench.workload.schema import Workload
@@ -34,6 +34,9 @@ from rollex.cluster.provisioning.directories import (
 )
 from rollex.protocol.roles import Role
 from rollex.transport.addresses import format_address
+
+# Between the ports of two ledger nodes on one machine.
+_NODE_PORT_STEP = 100
 
 _HostList = Annotated[list[str], Meta(min_length=1)]
 
@@ -75,7 +78,7 @@ def load_hosts(path: Path, workload: Workload) -> Hosts:
     return msgspec.structs.replace(
         hosts,
         ledger=select_hosts(
-            hosts.ledger, "ledger_node_count", LEDGER_NODE_COUNT * environment.cell_count
+            hosts.ledger, "ledger_node_count", LEDGER_NODE_COUNT * environment.machine_group_count
         ),
         learner=select_hosts(hosts.list_learners(), "learner_node_count"),
         gateway=select_hosts(hosts.gateway, "gateway_count"),
@@ -88,6 +91,8 @@ async def deploy_on_hosts(
     workload: Workload, directory: Path, hosts: Hosts, secret: str
 ) -> AsyncIterator[Deployment]:
     """Create a cluster with TLS and new credentials, and start its nodes on `hosts`."""
+    indexes = (get_machine_index(workload, node) for node in list_candidates(workload, "ledger"))
+    hosts = msgspec.structs.replace(hosts, ledger=[hosts.ledger[index] for index in indexes])
     node_hosts = _assign_node_hosts(hosts)
     servers = {
         node: format_address(node_hosts[node], RANK_SERVER_PORT)
@@ -121,10 +126,20 @@ async def deploy_on_hosts(
 
 
 def create_cluster(directory: Path, hosts: Hosts, overrides: dict[str, Any]) -> None:
-    """Each process is told its cell when it starts, so one machine can serve several."""
+    """Each process is told its cell when it starts, so one machine can serve several.
+
+    `hosts.ledger` has the host of each node.
+    """
+
+    def list_addresses(first_port: int) -> list[str]:
+        return [
+            format_address(host, first_port + _NODE_PORT_STEP * hosts.ledger[:index].count(host))
+            for index, host in enumerate(hosts.ledger)
+        ]
+
     values = build_cell_values(
-        [format_address(host, DEFAULT_REPLICA_PORT) for host in hosts.ledger],
-        [format_address(host, DEFAULT_STORE_PORT) for host in hosts.ledger],
+        list_addresses(DEFAULT_REPLICA_PORT),
+        list_addresses(DEFAULT_STORE_PORT),
         [f"https://{format_address(host, DEFAULT_GATEWAY_PORT)}" for host in hosts.gateway],
     )
     roles = {
@@ -134,7 +149,7 @@ def create_cluster(directory: Path, hosts: Hosts, overrides: dict[str, Any]) -> 
         Role.LEARNER: hosts.list_learners(),
     }
     create_distributed_cluster(directory, Topology(roles), overrides | values)
-    for host in hosts.ledger[LEDGER_NODE_COUNT:]:
+    for host in set(hosts.ledger) - set(roles[Role.LEDGER]):
         write_host_directory(directory / CONFIG_FILE_NAME, host, [Role.LEDGER], None)
 
 

@@ -17,6 +17,7 @@ from rollex.bench.faults.topology import (
     is_ledger_node,
     list_candidates,
     list_crossing_links,
+    list_machine_nodes,
     list_reply_links,
 )
 from rollex.bench.history import records
@@ -101,15 +102,17 @@ class Injector:
     async def find_nodes(self, selector: str) -> list[str]:
         """Return the nodes that a `target` or `peers` value names at this moment."""
         if selector == "ledger:leader":
-            return [await self._find_leader()]
-        if selector == "ledger:follower":
+            node = await self._find_leader()
+        elif selector == "ledger:follower":
             leader = await self._find_leader()
-            return [next(node for node in LEDGER_NODES if node != leader)]
-        if selector == "ledger:oldest":
+            node = next(node for node in LEDGER_NODES if node != leader)
+        elif selector == "ledger:oldest":
             statuses = await self._ledger.get_node_statuses()
             uptimes = [status.uptime_s if status else -1 for status in statuses]
-            return [LEDGER_NODES[uptimes.index(max(uptimes))]]
-        return list_candidates(self._workload, selector)
+            node = LEDGER_NODES[uptimes.index(max(uptimes))]
+        else:
+            return list_candidates(self._workload, selector)
+        return list_machine_nodes(self._workload, [node])
 
     async def perform_actions(self, node_actions: Iterable[Action]) -> None:
         await asyncio.gather(

@@ -128,7 +128,7 @@ def _create_file_system(
     workload: Workload, config: Config, conditions: NodeConditions
 ) -> FaultyFileSystem:
     directory = config.get_node_directory(config.get_node_index())
-    disk_mb, fsync_ms = workload.environment.ledger_disk_mb, workload.environment.fsync_ms
+    disk_mb, fsync_ms = workload.environment.ledger_node_disk_mb, workload.environment.fsync_ms
     capacity_bytes = None if disk_mb is None else round(disk_mb * 1e6)
     if _has_fault(workload, FaultKind.POWER_LOSS):
         journal_directory = get_journal_directory(directory)

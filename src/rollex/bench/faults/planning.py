@@ -19,6 +19,7 @@ from rollex.bench.faults.topology import (
     find_lossy_links,
     find_proxied_links,
     get_added_rtt_ms,
+    get_machine_index,
     get_node_index,
     is_ledger_node,
     list_candidates,
@@ -58,12 +59,13 @@ class ProcessPlanner:
         # Routes by the kind of port that they lead to, so bulk data cannot delay Raft messages.
         self._routes: dict[str, list[Route]] = defaultdict(list)
         self._cores = _iterate_cores()
+        self._ledger_machine_cores: dict[int, list[int]] = {}
 
     def plan_node(self, node: str) -> dict[str, RoleSpec]:
         """Return the node's processes by name. They share `cores_per_node` cores."""
         workload = self._workload
         core_count = workload.environment.cores_per_node
-        cores = sorted(set(islice(self._cores, core_count)))
+        cores = self._assign_cores(node)
         cell_count = len(self._cells)
         values: dict[str, Any] = encode_cells(self._route_cell(node, i) for i in range(cell_count))
         # Each with its cell.
@@ -110,6 +112,16 @@ class ProcessPlanner:
             f"proxy-{port_kind}": ProxySpec(str(self._directory), self._workload.seed, routes)
             for port_kind, routes in self._routes.items()
         }
+
+    def _assign_cores(self, node: str) -> list[int]:
+        """The ledger nodes of one machine share its cores."""
+        index = get_machine_index(self._workload, node) if is_ledger_node(node) else None
+        if index in self._ledger_machine_cores:
+            return self._ledger_machine_cores[index]
+        cores = sorted(set(islice(self._cores, self._workload.environment.cores_per_node)))
+        if index is not None:
+            self._ledger_machine_cores[index] = cores
+        return cores
 
     def _reserve_admin_port(self, role: str) -> dict[str, int]:
         return {} if role == RANKS else {f"admin.{role}_port": self._ports.reserve_port()}

@@ -43,6 +43,19 @@ def list_cell_nodes(cell_index: int) -> list[str]:
     return [f"ledger-{first_index + index}" for index in range(LEDGER_NODE_COUNT)]
 
 
+def get_machine_index(workload: Workload, ledger_node: str) -> int:
+    return get_node_index(ledger_node) % (
+        LEDGER_NODE_COUNT * workload.environment.machine_group_count
+    )
+
+
+def list_machine_nodes(workload: Workload, ledger_nodes: Sequence[str]) -> list[str]:
+    """Return the nodes of every cell on the machines of `ledger_nodes`."""
+    indexes = {get_machine_index(workload, node) for node in ledger_nodes}
+    nodes = list_candidates(workload, "ledger")
+    return [node for node in nodes if get_machine_index(workload, node) in indexes]
+
+
 def build_cell_values(
     replica_addresses: list[str], store_addresses: list[str], gateway_urls: list[str]
 ) -> dict[str, Any]:
@@ -69,7 +82,8 @@ def list_candidates(workload: Workload, selector: str) -> list[str]:
     if role == "cell":
         return list_cell_nodes(int(argument))
     if argument.isdigit():
-        return [f"{role}-{int(argument)}"]
+        nodes = [f"{role}-{int(argument)}"]
+        return list_machine_nodes(workload, nodes) if role == "ledger" else nodes
     if role == "gateway":
         return [f"gateway-{index}" for index in range(workload.environment.gateway_count)]
     if role == VERIFIER:
@@ -79,7 +93,7 @@ def list_candidates(workload: Workload, selector: str) -> list[str]:
     if selector in ("ledger", "ledger:all", "ledger:others"):
         return [*chain(*map(list_cell_nodes, range(workload.environment.cell_count)))]
     if role == "ledger":
-        return LEDGER_NODES[:2] if argument == "follower" else LEDGER_NODES
+        return list_machine_nodes(workload, LEDGER_NODES[: 2 if argument == "follower" else None])
     return [role]
 
 

@@ -83,7 +83,7 @@ def build_run_settings(workload: Workload) -> RunSettings:
         settings = msgspec.convert(table, RunSettings)
     except msgspec.ValidationError as error:
         raise WorkloadError(f"invalid setting: {error}".replace("`$", "`run")) from error
-    disk_limit_mb = settings.retention.disk_limit_mb or workload.environment.ledger_disk_mb
+    disk_limit_mb = settings.retention.disk_limit_mb or workload.environment.ledger_node_disk_mb
     retention = msgspec.structs.replace(settings.retention, disk_limit_mb=disk_limit_mb)
     return msgspec.structs.replace(settings, retention=retention)
 

@@ -5,6 +5,7 @@ from enum import StrEnum
 from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, field
+from msgspec.structs import force_setattr, replace
 
 from rollex.bench.workload.adversaries import Adversary
 from rollex.bench.workload.events import BaseEvent, Event, MachineEvent, StepIntervalChange
@@ -26,6 +27,9 @@ from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_TOKENS_PER_SAMPLE
 E = TypeVar("E", bound=BaseEvent)
 
 _CLASS_SHARE_TOLERANCE = 1e-3
+# The sizing of docs/reference/performance.md.
+_WORKERS_PER_CELL = 30_000
+_MIN_CORES_PER_LEDGER_NODE = 2.5
 
 
 class Topology(StrEnum):
@@ -41,6 +45,8 @@ class ClaimMode(StrEnum):
 class EnvironmentTable(Table, frozen=True, kw_only=True):
     topology: Topology = Topology.SINGLE_HOST
     ledger_node_count: Annotated[int, Meta(gt=0, multiple_of=LEDGER_NODE_COUNT)] = LEDGER_NODE_COUNT
+    # None: as many as the fleet needs and the cores allow. `Workload` replaces it with that number.
+    cells_per_machine: PositiveCount | None = None
     gateway_count: PositiveCount
     verifier_node_count: PositiveCount = 1
     learner_node_count: PositiveCount = 1
@@ -63,8 +69,23 @@ class EnvironmentTable(Table, frozen=True, kw_only=True):
 
     @property
     def cell_count(self) -> int:
-        """A cell needs three ledger nodes and a gateway."""
+        """A cell needs a node on each of three ledger machines, and a gateway."""
+        return min(self.machine_group_count * (self.cells_per_machine or 1), self.gateway_count)
+
+    @property
+    def machine_group_count(self) -> int:
+        """The cells take the groups of three ledger machines in turn."""
         return min(self.ledger_node_count // LEDGER_NODE_COUNT, self.gateway_count)
+
+    @property
+    def ledger_node_disk_mb(self) -> float | None:
+        """The nodes of a machine have equal shares of its disk."""
+        node_count = math.ceil(self.cell_count / self.machine_group_count)
+        return self.ledger_disk_mb and self.ledger_disk_mb / node_count
+
+    def choose_cells_per_machine(self, worker_count: int) -> int:
+        needed_count = math.ceil(worker_count / self.machine_group_count / _WORKERS_PER_CELL)
+        return max(1, min(needed_count, int(self.cores_per_node / _MIN_CORES_PER_LEDGER_NODE)))
 
 
 class LearnerTable(Table, frozen=True, kw_only=True):
@@ -217,6 +238,9 @@ class Workload(Table, frozen=True, kw_only=True):
                 f"expected measure_from_s {self.measure_from_s:g} < measure_until_s "
                 f"{self.measure_until_s:g} <= duration_s {self.duration_s:g}"
             )
+        if self.environment.cells_per_machine is None:
+            count = self.environment.choose_cells_per_machine(self.fleet.worker_count)
+            force_setattr(self, "environment", replace(self.environment, cells_per_machine=count))
         self._check_classes()
         self._check_start_times()
         self._check_pools()
