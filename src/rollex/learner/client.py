@@ -237,6 +237,7 @@ class LearnerClient(LoopOwner):
         sealed only when it is asked for. `screen` runs in a thread.
         """
         options, sample_count = StepOptions(seal_size, duration_s, read_ahead_mb), 0
+        started_at = time.monotonic()
         async for batch in self.read_sealed_batches():
             sample_count += len(batch.samples)
             yield batch
@@ -249,6 +250,7 @@ class LearnerClient(LoopOwner):
             options,
             self.step,
             sample_count,
+            time.monotonic() - started_at,
         )
         while not self.is_replaying and (
             claim := await self._wait_for_samples(planner.take_claim())

@@ -45,7 +45,10 @@ class StepOptions(Struct, frozen=True):
 
 
 class StepPlanner:
-    """Plans one rank's part of `step`, of which it has already sealed `sealed_count` samples."""
+    """Plans one rank's part of `step`, of which it has already sealed `sealed_count` samples.
+
+    The trainer has taken `replay_s` to train on those again, which counts toward `duration_s`.
+    """
 
     def __init__(
         self,
@@ -56,6 +59,7 @@ class StepPlanner:
         options: StepOptions,
         step: int,
         sealed_count: int,
+        replay_s: float,
     ) -> None:
         self._buffer = buffer
         self._read_ahead = read_ahead
@@ -69,7 +73,9 @@ class StepPlanner:
         self._max_bytes = int(options.read_ahead_mb * 1e6)
         self._duration_s = options.duration_s
         self._claimed_at = time.monotonic()
-        self._ends_at = self._claimed_at + options.duration_s
+        # Seals are paced, so those samples had their share of `duration_s` before the restart.
+        elapsed_s = max(replay_s, options.duration_s * sealed_count / self._max_count)
+        self._ends_at = self._claimed_at + options.duration_s - elapsed_s
         self._batch_size = min(options.seal_size, MAX_SAMPLES_PER_COMMAND)
         if options.duration_s:
             group_count = math.ceil(

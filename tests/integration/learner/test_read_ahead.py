@@ -220,6 +220,29 @@ async def test_step_of_fixed_length_spreads_its_samples_over_duration_s():
         await asyncio.wait_for(anext(batches), 0.2)
 
 
+@pytest.mark.parametrize(
+    ("sealed_count", "replay_s", "expected_duration_s"),
+    [(64, 4000, 4000), (64, 0, 0), (32, 0, 2000), (32, 3000, 4000), (32, 5000, 5000)],
+)
+async def test_replay_of_the_open_step_counts_toward_duration_s(
+    monkeypatch, sealed_count, replay_s, expected_duration_s
+):
+    harness = await create_harness(sealed_count, min_batch_samples=4, max_batch_samples=64)
+    assert len(await harness.collect_samples()) == sealed_count
+    await harness.restart_learner()
+    get_time, skipped_s = time.monotonic, 0.0
+
+    async def skip_sleep(planner, deadline):
+        nonlocal skipped_s
+        skipped_s += max(0, min(deadline, planner._ends_at) - time.monotonic())
+
+    monkeypatch.setattr(time, "monotonic", lambda: get_time() + skipped_s)
+    monkeypatch.setattr(StepPlanner, "_sleep_until", skip_sleep)
+    async for batch in harness.learner.stream_batches(duration_s=4000):
+        skipped_s += replay_s * len(batch.samples) / sealed_count
+    assert skipped_s == pytest.approx(expected_duration_s, abs=100)
+
+
 async def test_step_of_fixed_length_still_waits_for_min_batch_samples():
     harness = await create_harness(16)
     step = asyncio.create_task(harness.collect_samples(duration_s=0.01))
