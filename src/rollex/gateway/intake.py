@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeAlias
 from prometheus_client import Histogram
 
 from rollex.gateway.calls import CallTracker
+from rollex.gateway.write_interval import WriteInterval
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.blobs import compute_digest
@@ -33,14 +34,10 @@ _PendingOperation: TypeAlias = tuple[Operation, OnResult]
 # The result of a reveal whose sample was already acknowledged. That of a first one is None.
 REPEAT = BundleResult({}, (0,))
 
-# Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
-# one process and for all gateway processes together (journal/gateway-cpu.md).
-_MIN_WRITE_INTERVAL_S = 0.015
-_CLUSTER_WRITE_INTERVAL_S = 0.0015
 # A command follows each write at once, so other operations usually share one with reveals.
 _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
-_EFFICIENT_PAYLOAD_COUNT = 16
+_EFFICIENT_PAYLOAD_COUNT = 24
 _EFFICIENT_OPERATION_COUNT = 128
 _CONCURRENT_WRITES = 8
 _MAX_PAYLOADS_PER_WRITE = 256
@@ -80,7 +77,8 @@ class IntakeQueue:
     """
 
     def __init__(self, ledger: LedgerClient, blobs: BlobClient, process_count: int = 1) -> None:
-        interval_s = max(_MIN_WRITE_INTERVAL_S, process_count * _CLUSTER_WRITE_INTERVAL_S)
+        self._write_interval = WriteInterval(process_count)
+        interval_s = self._write_interval.duration_s
         self._ledger = ledger
         self._blobs = blobs
         self._operations = Batcher(
@@ -135,6 +133,9 @@ class IntakeQueue:
         )
 
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
+        self._write_interval.record_write(len(reveals), time.monotonic())
+        self._reveals.interval_s = self._write_interval.duration_s
+        self._operations.interval_s = _WRITE_INTERVALS_PER_COMMAND * self._reveals.interval_s
         while reveals:
             count = _count_fitting_reveals(reveals, self._write_limit_bytes)
             await self._write_payloads(reveals[:count])

@@ -19,7 +19,7 @@ class Batcher(Generic[T]):
     def __init__(
         self, flush: Callable[[list[T]], Awaitable[None]], max_count: int, interval_s: float
     ) -> None:
-        self._interval_s = interval_s
+        self.interval_s = interval_s
         self._flush = flush
         self._max_count = max_count
         self._items: list[T] = []
@@ -52,5 +52,5 @@ class Batcher(Generic[T]):
                 self._is_due.clear()
             if self._timer is not None:
                 self._timer.cancel()
-            self._next_flush_at = loop.time() + self._interval_s
+            self._next_flush_at = loop.time() + self.interval_s
             await self._flush(batch)
