@@ -58,6 +58,7 @@ class Request:
         if self._request_id is not None:
             self.connection.write_frame(kind, 0, self._request_id, parts)
             self.connection.open_request_count -= 1
+            self.connection.answered_at = time.monotonic()
             self._request_id = None
 
 
@@ -75,7 +76,7 @@ class ServerConnection(Connection):
     def __init__(self, server: "RpcServer") -> None:
         super().__init__(server.security, "server")
         self.open_request_count = 0
-        self._progress_sent_at = -math.inf
+        self.answered_at = self._progress_sent_at = -math.inf
         self._server = server
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_writable = asyncio.Event()
@@ -131,7 +132,9 @@ class ServerConnection(Connection):
     def handle_partial_frame(self) -> None:
         if (now := time.monotonic()) - self._progress_sent_at >= MIN_PROGRESS_INTERVAL_S:
             self._progress_sent_at = now
-            self.write_frame(FrameKind.PROGRESS)
+            # An answer also shows progress, and most puts arrive in several reads.
+            if now - self.answered_at >= MIN_PROGRESS_INTERVAL_S:
+                self.write_frame(FrameKind.PROGRESS)
             if self._server.on_progress is not None:
                 self._server.on_progress(self)
 
