@@ -19,12 +19,14 @@ import shutil
 import socket
 import ssl
 import statistics
+import sys
 import tempfile
 import time
 from functools import partial
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import psutil
@@ -101,7 +103,8 @@ async def write_payloads(
     addresses: list[str], arguments: argparse.Namespace, pin_socket: socket.socket
 ) -> None:
     """Send a line of (latency, upload, [(digest, size)]) to `pin_socket` for each put."""
-    client = BlobClient(addresses, load_security(arguments))
+    security = load_security(arguments)
+    clients = [BlobClient(addresses, security) for _ in range(arguments.clients_per_writer)]
     _, pin_writer = await asyncio.open_connection(sock=pin_socket)
     content = os.urandom(2**17)
 
@@ -109,7 +112,7 @@ async def write_payloads(
         payloads = [os.urandom(16) + content[:size] for size in sizes]
         ranges = [(compute_digest(payload), len(payload)) for payload in payloads]
         started_at = time.monotonic()
-        upload = await client.put_blobs([b"".join(payloads)])
+        upload = await random.choice(clients).put_blobs([b"".join(payloads)])
         line = msgspec.json.encode((time.monotonic() - started_at, upload, ranges))
         pin_writer.write(line + b"\n")
 
@@ -288,7 +291,10 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
         options = StoreOptions(index, path, address, ledger.addresses, replica_addresses, SECURITY)
         pipes[index], pipe = context.Pipe()
         store = context.Process(target=serve_store, args=(options, arguments, pipe), daemon=True)
-        store.start()
+        # A spawned process inherits `sys.path`.
+        sources = arguments.store_sources[index : index + 1] if arguments.store_sources else []
+        with mock.patch.object(sys, "path", [*sources, *sys.path]):
+            store.start()
         return store
 
     stores = [start_store(index) for index in NODE_INDEXES]
@@ -312,6 +318,7 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
     def read_counters() -> dict[str, float]:
         return {
             "store_cores": count_cpu_s([store.pid for store in stores]) / len(stores),
+            **{f"store_{i}_cores": count_cpu_s([store.pid]) for i, store in enumerate(stores)},
             "store_loop_cores": count_main_thread_cpu_s(stores[0].pid),
             "writer_cores": count_cpu_s([writer.pid for writer in writers]),
             "reader_cores": count_cpu_s([None]),
@@ -358,6 +365,8 @@ def main() -> None:
     parser.add_argument("--writer-count", type=int, default=2)
     parser.add_argument("--write-interval-ms", type=float, default=6, help="of each writer")
     parser.add_argument("--concurrent-writes", type=int, default=2, help="of each writer")
+    parser.add_argument("--clients-per-writer", type=int, default=1, help="as gateway processes")
+    parser.add_argument("--store-sources", nargs=3, help="a `src` directory for each store")
     parser.add_argument("--delta-reader-count", type=int, default=0, help="a multiple of 6")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--resident-count", type=int, default=0, help="small permanent blobs")
