@@ -105,6 +105,7 @@ class Volunteer:
         self.last_sample_id = 0
         self.claimed_score = 1.0
         self.lacks_tools = False
+        self.keeps_held_out_leases = True
         self.worker_id = self.attach([]).worker_id
 
     def attach(self, held_ids):
@@ -118,6 +119,7 @@ class Volunteer:
                 held_ids,
                 source=self.source,
                 lacks_tools=self.lacks_tools,
+                keeps_held_out_leases=self.keeps_held_out_leases,
             )
         )
 

@@ -95,10 +95,13 @@ def build_held_out_series(history: Sequence[HistoryPoint]) -> dict[str, list[tup
     series: dict[str, list[tuple[int, float]]] = {}
     charted: dict[str, tuple[int, float]] = {}
     for point in history:
-        for name, count in point.totals.held_out_counts.items():
+        totals = point.totals
+        for name, count in totals.held_out_counts.items():
+            count += totals.removed_held_out_counts.get(name, 0)
             charted_count, charted_sum = charted.get(name, (0, 0.0))
             if count - charted_count >= MIN_SAMPLES_PER_HELD_OUT_POINT:
-                reward_sum = point.totals.held_out_reward_sums[name]
+                reward_sum = totals.held_out_reward_sums[name]
+                reward_sum += totals.removed_held_out_reward_sums.get(name, 0.0)
                 mean = (reward_sum - charted_sum) / (count - charted_count)
                 series.setdefault(name, []).append((point.step.version, mean))
                 charted[name] = count, reward_sum

@@ -12,6 +12,7 @@ from rollex.exchange.cell.batches.seals import (
     prepare_part,
 )
 from rollex.exchange.cell.following import follow_root
+from rollex.exchange.cell.held_out import remove_results
 from rollex.exchange.cell.retention.disk_space import count_evidence_payloads
 from rollex.exchange.cell.verification.checks import list_audit_versions
 from rollex.exchange.moves import finish_moves
@@ -256,6 +257,10 @@ def report_cell(state: State, command: ReportCell) -> None:
     for ban_index, sample in cells.record_report(state.root, command, state.cell.time_ms).items():
         keep_evidence_weights(state.root, state.cell, command.report.cell_index, ban_index, sample)
         eviction.limit_evidence(state)
+    # A machine that has moved delivered its first samples here.
+    for public_key in command.report.ban_keys.values():
+        if (worker_id := state.cell.worker_ids_by_key.get(public_key)) is not None:
+            remove_results(state.cell, worker_id)
 
 
 def apply_tick(state: State, command: Tick) -> bool:

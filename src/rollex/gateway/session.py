@@ -16,6 +16,7 @@ from rollex.gateway.submissions import SubmissionHandler
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import (
+    HELD_OUT_CAPABILITY,
     TOOLS_CAPABILITY,
     Challenge,
     Commit,
@@ -80,6 +81,7 @@ async def attach_worker(
         source,
         release=hello.release,
         lacks_tools=bool(context.run.tools) and TOOLS_CAPABILITY not in hello.capabilities,
+        keeps_held_out_leases=HELD_OUT_CAPABILITY in hello.capabilities,
     )
     pings = asyncio.create_task(_accept_only_pings(context, channel))
     try:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from rollex.protocol.limits import Digest
+from rollex.protocol.limits import MAX_LAG, Digest
 from rollex.protocol.releases import ReleaseNotice
 
 # Bounds the versions for which a file is kept, and so the manifest, if weights hardly change.
@@ -59,10 +59,18 @@ class Manifest(Struct, frozen=True):
     # The files of problems that follow `RunDescription.problems`. It only grows.
     added_problems: tuple[StoredFile, ...] = ()
     releases: ReleaseNotice | None = None
+    # The first problem index of each held-out set, and the index after its last.
+    held_out_ranges: tuple[tuple[int, int], ...] = ()
 
     @property
     def min_context_version(self) -> int:
         return self.min_version - self.context_version_count
+
+    def is_fresh_held_out(self, problem_index: int, version: int) -> bool:
+        """No held-out sample is trained on, so only `MAX_LAG` limits its first token's lag."""
+        return version >= self.version - MAX_LAG and any(
+            start <= problem_index < stop for start, stop in self.held_out_ranges
+        )
 
 
 class AppliedDelta(Struct, frozen=True, eq=False):

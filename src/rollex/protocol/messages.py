@@ -34,6 +34,7 @@ SESSION_PATH = f"/v{PROTOCOL_VERSION}/session"
 MAX_LISTED_GATEWAYS = 1024
 # In `Hello.capabilities`: the worker can run every tool of the run.
 TOOLS_CAPABILITY = "tools"
+HELD_OUT_CAPABILITY = "held_out"
 
 SampleIds = Annotated[list[Natural], Meta(max_length=MAX_LEASES_PER_SESSION)]
 GatewayUrls = Annotated[list[str], Meta(max_length=MAX_LISTED_GATEWAYS)]

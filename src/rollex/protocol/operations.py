@@ -29,6 +29,8 @@ class AttachSession(_Operation):
     release: str = ""
     # The run has tools, and the worker cannot or may not run them.
     lacks_tools: bool = False
+    # It finishes a lease of a held-out set that would be stale for training.
+    keeps_held_out_leases: bool = False
 
 
 class LeaseRequest(Struct, array_like=True, omit_defaults=True, gc=False):

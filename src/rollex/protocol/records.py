@@ -322,9 +322,12 @@ class Totals(Struct):
     # with an estimate of the length that it reached.
     trained_lengths: dict[int, int] = {}
     lost_lengths: dict[int, int] = {}
-    # Evaluated samples and the sums of their rewards, by held-out set.
+    # Evaluated samples and the sums of their rewards, by held-out set. A ban removes its worker's.
     held_out_counts: dict[str, int] = {}
     held_out_reward_sums: dict[str, float] = {}
+    # The removed ones that earlier points of the history still include.
+    removed_held_out_counts: dict[str, int] = {}
+    removed_held_out_reward_sums: dict[str, float] = {}
 
 
 def find_set_name(set_ranges: dict[str, range], problem_index: int) -> str:

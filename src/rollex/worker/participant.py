@@ -12,7 +12,7 @@ from nacl.signing import SigningKey
 from rollex.execution.interface import GenerationRunner, Output
 from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
 from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
-from rollex.protocol.limits import MAX_LEASES_PER_SESSION
+from rollex.protocol.limits import MAX_LAG, MAX_LEASES_PER_SESSION
 from rollex.protocol.manifests import Manifest, StoredFile, Weights
 from rollex.protocol.messages import (
     Acknowledged,
@@ -283,7 +283,7 @@ class Participant:
             self._weights_hashes = {
                 version: weights_hash
                 for version, weights_hash in self._weights_hashes.items()
-                if version >= self._constraints.min_lease_version
+                if version >= weights.version - MAX_LAG
             } | {weights.version: weights.weights_hash}
             self._runner.load_weights(weights)
             self._observer.on_weights_installed(weights)

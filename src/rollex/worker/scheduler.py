@@ -50,7 +50,7 @@ class Constraints:
     version: int | None = None
     loaded_version: int | None = None
     min_version: int = 0
-    # A lease of a lower version cannot yield a usable sample.
+    # A lease of a lower version cannot yield a sample for training.
     min_lease_version: int = 0
     is_paused: bool = False
     is_stopping: bool = False
@@ -73,6 +73,7 @@ class Scheduler:
     ) -> None:
         self._batch_size = runner.batch_size
         self._is_stepwise = runner.is_stepwise
+        self._manifest: Manifest | None = None
         self._submitter = submitter
         self._submit_payload = submit_payload
         self._constraints = constraints
@@ -142,14 +143,19 @@ class Scheduler:
         """Stop the leases that `manifest` makes stale."""
         self._prefetcher.step_duration_s = manifest.step_duration_s
         self._reserver.forecast.record_manifest(manifest, time.monotonic())
-        self._max_problem_index = 0
+        self._manifest, self._max_problem_index = manifest, 0
         constraints = self._constraints
         constraints.min_version = max(manifest.min_version, constraints.min_version)
         min_version = manifest.min_context_version if self._is_stepwise else manifest.min_version
         constraints.min_lease_version = max(min_version, constraints.min_lease_version)
         leases = [assignment.lease for assignment in self._slots.list_assignments()]
-        stale_ids = [lease.sample_id for lease in leases if lease.version < min_version]
+        old_leases = (lease for lease in leases if lease.version < min_version)
+        stale_ids = [lease.sample_id for lease in old_leases if not self._is_fresh_held_out(lease)]
         self._end_leases(stale_ids, LeaseEnd.STALE)
+
+    def _is_fresh_held_out(self, lease: Lease) -> bool:
+        manifest = self._manifest
+        return bool(manifest and manifest.is_fresh_held_out(lease.problem_index, lease.version))
 
     def set_version(self, version: int) -> None:
         """Demand leases and reserve tokens on `version` from now on."""
@@ -250,7 +256,7 @@ class Scheduler:
         problems = constraints.problems or ()
         sampling = lease.sampling
         self._max_tokens = sampling.max_tokens if sampling else constraints.default_max_tokens
-        if lease.version < constraints.min_lease_version:
+        if lease.version < constraints.min_lease_version and not self._is_fresh_held_out(lease):
             self._observer.on_lease_ended(lease, LeaseEnd.STALE, "")
             return
         is_usable = (

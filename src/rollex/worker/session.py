@@ -16,6 +16,7 @@ from nacl.signing import SigningKey
 from rollex.protocol.errors import Reason, UnavailableError, UpgradeRequiredError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import (
+    HELD_OUT_CAPABILITY,
     TOOLS_CAPABILITY,
     GatewayList,
     GatewayMessage,
@@ -210,6 +211,7 @@ class Session:
 
     def _build_hello(self, participant: Participant | None, handshake: Handshake) -> Hello:
         """With no `participant`, it asks only for a download token."""
+        tools = [TOOLS_CAPABILITY] if participant and participant.can_run_tools else []
         return Hello(
             public_key=bytes(self._key.verify_key),
             signature=sign_challenge(self._key, handshake.run.run_id, handshake.nonce),
@@ -221,7 +223,7 @@ class Session:
             held_sample_ids=participant.list_held_sample_ids() if participant else [],
             release=_RELEASE,
             connection_index=next(self._connection_indexes),
-            capabilities=[TOOLS_CAPABILITY] if participant and participant.can_run_tools else [],
+            capabilities=[HELD_OUT_CAPABILITY, *tools],
         )
 
     async def _serve_channel(

@@ -26,7 +26,9 @@ from rollex.protocol.messages import (
     Reveal,
     Welcome,
 )
+from rollex.protocol.run import PluginSpec
 from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
 from rollex.protocol.signing import sign_document
 from rollex.weights.swarm.transport import HttpTransport
 from rollex.worker import gateway_policy
@@ -172,6 +174,26 @@ async def test_stale_lease_is_stopped_and_replaced(cluster):
     await volunteer.wait_until(lambda: volunteer.runner.running_ids - {stale_id})
     assert list_lease_ends(volunteer) == [(stale_id, LeaseEnd.STALE)]
     assert volunteer.events["lease_granted"][-1][0].version >= 4
+
+
+async def test_held_out_lease_outlasts_max_lag():
+    sets = {
+        "exam": {"name": "synthetic", "weight": 1000, "is_held_out": True},
+        "train": {"name": "arithmetic", "weight": 1e-6},
+    }
+    settings = {"environment": PluginSpec("mix", sets), "verification": VerificationSettings(1, 1)}
+    async with open_memory_cluster(**settings) as cluster:
+        volunteer = cluster.add_volunteer(slot_count=1)
+        [sample_id] = await volunteer.wait_for_running()
+        await cluster.publish_versions(12)
+        await volunteer.wait_until(
+            lambda: volunteer.events["weights_installed"][-1][0].version == 12
+        )
+        await volunteer.submit_samples()
+        cluster.start_verifier()
+        await wait_until(lambda: cluster.state.samples[sample_id].state.is_terminal)
+        sample = cluster.state.samples[sample_id]
+        assert sample.state is SampleState.EVALUATED and sample.is_reexecuted
 
 
 async def test_cancelled_lease_is_dropped_from_its_batch(cluster):

@@ -2,6 +2,7 @@
 
 from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.batches.state import AbortAction
+from rollex.exchange.cell.held_out import remove_results
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXCLUDED
 from rollex.exchange.cell.scheduling.leases import abandon_sample, discard_sample
 from rollex.exchange.cell.scheduling.sessions import end_session
@@ -121,6 +122,7 @@ def _record_ban(
         if (size := state.blobs.find_size(sample.blob_digest)) is not None:
             state.blobs.keep_forever(sample.blob_digest, size)
     ban.excluded_count = _exclude_samples(state, worker)
+    remove_results(state, worker.worker_id)
     if ban.cause is BanCause.OPERATOR:
         # A pending audit may still convict the worker.
         worker.unverified_ids[:] = [

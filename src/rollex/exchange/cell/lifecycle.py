@@ -2,6 +2,7 @@
 
 import struct
 
+from rollex.exchange.cell.held_out import record_result
 from rollex.exchange.cell.retention.archive import register_sample, release_sample
 from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.scheduling.tasks import finish_tasks, update_completeness
@@ -164,10 +165,8 @@ def consume_members(state: CellState, parts: list[GroupPart], samples: list[Samp
 
 def _record_evaluation(state: CellState, sample: Sample, set_name: str) -> None:
     set_sample_state(state, sample, EVALUATED)
-    totals, sums = state.totals, state.totals.held_out_reward_sums
-    sums[set_name] = sums.get(set_name, 0.0) + (sample.reward or 0.0)
-    increment_count(totals.held_out_counts, set_name)
-    increment_count(totals.lost_token_counts, EVALUATED.name.lower(), sample.token_count)
+    record_result(state, sample, set_name)
+    increment_count(state.totals.lost_token_counts, EVALUATED.name.lower(), sample.token_count)
 
 
 def _end_samples(state: CellState, samples: list[Sample]) -> None:

@@ -1,7 +1,7 @@
 """Who holds a lease, and the ways in which a sample ends without being consumed."""
 
 from bisect import bisect_right
-from itertools import islice
+from itertools import filterfalse, islice
 from operator import attrgetter
 
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
@@ -125,13 +125,13 @@ def cancel_volunteer_check(state: CellState, repeated_sample_id: int) -> None:
 
 
 def expire_stale_samples(state: CellState, limit: int) -> bool:
-    """End up to `limit` samples below `min_context_version`; return whether any remain."""
+    """End up to `limit` stale samples below `min_context_version`; return whether more may be."""
     for version in [
         version for version in state.live_ids_by_version if version < state.min_context_version
     ]:
-        for sample_id in list(islice(state.iterate_live_ids(version), limit)):
+        samples = map(state.samples.__getitem__, state.iterate_live_ids(version))
+        for sample in list(islice(filterfalse(state.is_fresh_held_out, samples), limit)):
             limit -= 1
-            sample = state.samples[sample_id]
             if sample.state < ACKNOWLEDGED:
                 # At `max_lag = 0`, each lease after a step's last seal is stale before the next.
                 had_no_seal = sample.leased_at_ms > state.scheduling.final_seal_at_ms
@@ -139,9 +139,10 @@ def expire_stale_samples(state: CellState, limit: int) -> bool:
                 abandon_sample(state, sample, loss)
             elif not sample.state.is_terminal:
                 _expire_acknowledged_sample(state, sample)
-        if state.live_ids_by_version[version]:
+        if not state.live_ids_by_version[version]:
+            del state.live_ids_by_version[version]
+        elif limit == 0:
             return True
-        del state.live_ids_by_version[version]
     return False
 
 

@@ -51,6 +51,7 @@ def attach_session(
     set_slot_count(state, session, operation.slot_count)
     mark_seen(state.scheduling, session, state.time_ms)
     worker.release, session.lacks_tools = operation.release, operation.lacks_tools
+    session.keeps_held_out_leases = operation.keeps_held_out_leases
 
     held_ids = dict.fromkeys(operation.held_sample_ids)
     for sample_id in [sample_id for sample_id in session.leases if sample_id not in held_ids]:

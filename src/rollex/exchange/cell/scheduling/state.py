@@ -78,6 +78,8 @@ class Session(Struct, array_like=True, gc=False):
     delivery_credit: int = 0
     # It gets no task of a set that needs tools.
     lacks_tools: bool = False
+    # Otherwise its worker stops a held-out lease when a training lease would be stale.
+    keeps_held_out_leases: bool = False
 
 
 class Group(Struct, array_like=True, gc=False):

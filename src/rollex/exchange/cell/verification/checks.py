@@ -130,8 +130,12 @@ def list_lasting_checks(state: CellState) -> list[tuple[bool, Check, Sample]]:
 
 
 def list_audit_versions(state: CellState) -> list[int]:
-    """Return the versions whose weights the pending audits need."""
-    versions = set()
+    """Return the versions whose weights the pending audits need, or a slow held-out sample's."""
+    versions: set[int] = set()
+    if state.run is not None and state.run.list_held_out_ranges():
+        stop = state.min_context_version
+        live_versions = (key for key, pages in state.live_ids_by_version.items() if pages)
+        versions.update(range(min(live_versions, default=stop), stop))
     for sample_id, check in state.verification.audits.items():
         sample = get_check_sample(state, sample_id, check)
         versions.add(sample.version)
