@@ -8,6 +8,7 @@ from benchmarks import admission, scheduling
 from rollex.exchange.cell.scheduling.task_limit import adapt_task_limit
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.operations import DetachSession
+from rollex.protocol.samples import SampleState
 from tests.support.exchange import Harness
 
 CAPACITY_LOSS_PATH = Path(scheduling.__file__).parent / "workloads" / "capacity-loss.toml"
@@ -61,6 +62,20 @@ def test_slow_session_is_on_standby_only_if_a_step_ended_at_the_limit(task_count
     _, fast, slow = create_fleet(task_count)
     assert slow.request_grant(1).wait_reason is expected_reason
     assert fast.request_grant(1).leases
+
+
+def test_lost_lease_does_not_keep_a_session_on_standby_once_its_task_is_leased_again():
+    harness, fast, slow = create_fleet(20)
+    harness.consume(max_count=4)
+    for _ in range(2):
+        departing = harness.add_volunteer()
+        assert len(departing.request_grant(2).leases) == 2
+        harness.apply_operation(DetachSession(departing.worker_id, departing.session_id))
+        harness.advance_time(6)
+    assert len(fast.request_grant(2).leases) == 2
+    assert sum(harness.state.state_counts[: SampleState.CONSUMED]) == 18
+    assert harness.state.scheduling.unfinished_task_count < 16
+    assert slow.request_grant(1).leases
 
 
 def test_standby_ends_when_the_fast_sessions_leave_and_the_step_is_overdue():

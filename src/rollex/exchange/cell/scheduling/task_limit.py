@@ -96,8 +96,10 @@ def is_on_standby(state: CellState, session: Session) -> bool:
         state.scheduling.task_limit, state.scheduling.last_consumed_count
     )
     limit = state.scheduling.task_limit - margin * slowness
+    limit = max(limit, state.settings.min_batch_samples)
     # Open tasks do not count: with every session on standby, they would stay open.
-    return sum(state.state_counts[:CONSUMED]) >= max(limit, state.settings.min_batch_samples)
+    # The sample of a lost lease stays live until it is stale, beside the next one of its task.
+    return sum(state.state_counts[:CONSUMED]) >= limit and _count_started_tasks(state) >= limit
 
 
 def reset_task_limit(state: CellState) -> None:
@@ -147,6 +149,12 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
     state.scheduling.task_limit = max(min_limit, round(min(limit, max_limit)))
+
+
+def _count_started_tasks(state: CellState) -> int:
+    scheduling = state.scheduling
+    groups = map(scheduling.groups.__getitem__, scheduling.open_group_ids)
+    return scheduling.unfinished_task_count - sum([len(group.open_task_ids) for group in groups])
 
 
 def _add_missed_tasks(state: CellState, limit: float) -> float:
