@@ -11,9 +11,11 @@ from rollex.exchange.disk_limit import check_added_set
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.idempotency import (
+    find_edit_epoch,
     find_first_result,
     is_repeated_call,
     is_replayed_call,
+    is_startup_call,
     list_later_values,
     open_step_values,
     record_call,
@@ -36,6 +38,7 @@ from rollex.protocol.task_changes import (
     TaskSettings,
     check_none_held_out,
     compute_change_digests,
+    list_setting_paths,
     merge_tables,
     quantize_weight,
     resolve_task_settings,
@@ -58,7 +61,8 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
         changes = _merge_changes(root, (*schedule, command.change))
         return _resolve_schedule(root, changes) != _resolve_schedule(root, schedule)
 
-    if result := find_first_result(root, key, has_effect):
+    edit_epoch = find_edit_epoch(root, root.setting_edit_epochs, list_setting_paths(change))
+    if result := find_first_result(root, key, edit_epoch, has_effect):
         return result
     _check_change(root, change)
     new_values = _omit_later_settings(root, change, key)
@@ -78,6 +82,8 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
     if command.epoch is not None and not is_replayed:
         open_step_values(root, key).changes.append(change)
         record_scheduled_change(root, change)
+        if is_startup_call(key):
+            root.setting_edit_epochs |= dict.fromkeys(list_setting_paths(change), root.epoch)
     return record_call(root, None if is_replayed else key, change.from_version)
 
 
@@ -120,8 +126,12 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
         )
     check_none_held_out(run, command.weights)
     weights, get_weight = _select_weights(root, command), state.cell.problem_weights.get_weight
+    edit_epoch = find_edit_epoch(root, root.weight_edit_epochs, command.weights)
     if result := find_first_result(
-        root, key, lambda: any(get_weight(index) != new for index, new in weights.items())
+        root,
+        key,
+        edit_epoch,
+        lambda: any(get_weight(index) != new for index, new in weights.items()),
     ):
         return result
     tasks, changes = (
@@ -136,11 +146,14 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
         is_replayed = is_replayed_call(root, key) or not weights
         key = None if is_replayed else replace(key, is_replayed=False)
     open_step_values(root, key).problem_indexes.update(dict.fromkeys(weights))
+    if is_startup_call(key):
+        root.weight_edit_epochs |= dict.fromkeys(weights, root.epoch)
     return record_call(root, key, root.version)
 
 
 def sum_weight_changes(state: State, query: SumWeightChanges) -> list[int]:
-    is_repeat = is_repeated_call(state.root, query.key)
+    edit_epoch = find_edit_epoch(state.root, state.root.weight_edit_epochs, query.weights)
+    is_repeat = is_repeated_call(state.root, query.key, edit_epoch)
     return _sum_changes(state, {} if is_repeat else _select_weights(state.root, query))
 
 

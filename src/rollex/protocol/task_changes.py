@@ -1,6 +1,6 @@
 """The settings that can change during a run. A group keeps those under which it was opened."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from typing import Annotated, Any, TypeAlias
 
 from msgspec import Meta, Struct, msgpack, structs
@@ -145,15 +145,30 @@ def compute_change_digests(change: TaskChange, *, has_version: bool) -> tuple[by
 
     Neither depends on the order of keys, or on how the initial set's options are spelled.
     """
-    set_options = dict(change.set_options or {})
-    options = merge_tables(change.environment_options or {}, set_options.pop(INITIAL_SET_NAME, {}))
-    values = change.get_values() | {"environment_options": options, "set_options": set_options}
+    values = _normalize_values(change)
     version = change.from_version if has_version else None
     arguments, scope = (
         compute_digest(msgpack.encode((version, table), order="deterministic"))
         for table in (values, _omit_values(values))
     )
     return arguments, scope
+
+
+def list_setting_paths(change: TaskChange) -> list[str]:
+    """Return a name for each value of `change`, at any depth of its tables."""
+
+    def list_paths(table: dict[str, Any], prefix: str) -> Iterator[str]:
+        for key, each in table.items():
+            path = f"{prefix}{key!r}"
+            yield from list_paths(each, path) if isinstance(each, dict) else [path]
+
+    return [*list_paths(_normalize_values(change), "")]
+
+
+def _normalize_values(change: TaskChange) -> dict[str, Any]:
+    set_options = dict(change.set_options or {})
+    options = merge_tables(change.environment_options or {}, set_options.pop(INITIAL_SET_NAME, {}))
+    return change.get_values() | {"environment_options": options, "set_options": set_options}
 
 
 def _omit_values(table: dict[str, Any]) -> dict[str, Any]:

@@ -47,6 +47,44 @@ async def test_edit_takes_effect_although_the_launch_replays(
     assert await get_values(harness) == (7, 9)
 
 
+@pytest.mark.parametrize("step_kind", ["none", "checkpointed", "replayed"])
+async def test_edit_that_sets_further_values_can_be_reverted(step_kind):
+    async def restart():
+        if step_kind == "checkpointed":
+            await harness.publish_version()
+        await harness.restart_learner()
+
+    harness = await create_learner_harness()
+    await set_values(harness, 9)
+    if step_kind == "replayed":
+        await publish_weights(harness)
+    await restart()
+    await harness.learner.change_task(max_tokens=5, temperature=0.5)
+    await harness.learner.set_problem_weights({3: 5, 4: 5})
+    assert await get_values(harness) == (5, 5)
+    await restart()
+    await set_values(harness, 9)
+    assert await get_values(harness) == (9, 9)
+    harness.apply(ChangeTask(TaskChange(harness.root.version, max_tokens=7)))
+    await restart()
+    await set_values(harness, 9)
+    assert await get_values(harness) == (7, 9)
+
+
+async def test_launch_that_ends_after_a_new_call_of_other_values_retires_no_key():
+    harness = await create_learner_harness()
+    await set_values(harness, 9)
+    await harness.publish_version()
+    harness.apply(ChangeTask(TaskChange(1, max_tokens=7)))
+    await harness.learner.set_problem_weights({3: 7, 5: 7})
+    await harness.restart_learner()
+    await harness.learner.change_task(temperature=0.5)
+    await harness.learner.set_problem_weights({4: 5})
+    await harness.restart_learner()
+    await set_values(harness, 9)
+    assert await get_values(harness) == (7, 7)
+
+
 @pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize("replayed_value", [3, 30])
 async def test_first_replayed_step_of_a_schedule_undoes_no_later_step(replayed_value, is_upgraded):

@@ -1,6 +1,7 @@
 """A call with an idempotency key takes effect once per run. See journal/idempotency-keys.md."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,6 +15,8 @@ from rollex.protocol.task_changes import (
     TaskChange,
 )
 
+_Name = TypeVar("_Name")
+
 # No key is forgotten while a call can repeat it, so further ones are refused.
 MAX_NAMED_KEY_COUNT = 250_000
 # For the startup keys, and for those of the open step.
@@ -21,17 +24,18 @@ MAX_DEFAULT_KEY_COUNT = 250_000
 
 
 def find_first_result(
-    root: RootState, key: IdempotencyKey | None, has_effect: Callable[[], bool]
+    root: RootState, key: IdempotencyKey | None, edit_epoch: int, has_effect: Callable[[], bool]
 ) -> CallResult | None:
     """Return the result of the call that `key` repeats. Refuse a key that cannot be used.
 
+    `edit_epoch` is from `find_edit_epoch`.
     `has_effect` returns whether the call would change a value.
     """
     if key is None:
         return None
     if isinstance(key, NamedKey):
         _check_named_key(root, key)
-    if not (records := _find_records(root, key)):
+    if not (records := _find_records(root, key, edit_epoch)):
         _check_default_key_count(root, key)
         return None
     # In a replay, the stored values are those of a later step whatever the call means.
@@ -47,8 +51,18 @@ def find_first_result(
     return CallResult(records[0].version, is_repeat=True)
 
 
-def is_repeated_call(root: RootState, key: IdempotencyKey | None) -> bool:
-    return key is not None and bool(_find_records(root, key))
+def is_repeated_call(root: RootState, key: IdempotencyKey | None, edit_epoch: int) -> bool:
+    return key is not None and bool(_find_records(root, key, edit_epoch))
+
+
+def is_startup_call(key: IdempotencyKey | None) -> bool:
+    return isinstance(key, DefaultKey) and key.is_startup
+
+
+def find_edit_epoch(root: RootState, edit_epochs: dict[_Name, int], names: Iterable[_Name]) -> int:
+    """Return the last earlier launch in which a startup call has set one of `names`, or 0."""
+    epochs = (edit_epochs.get(name, 0) for name in names)
+    return max((epoch for epoch in epochs if epoch < root.epoch), default=0)
 
 
 def is_replayed_call(root: RootState, key: IdempotencyKey | None) -> bool:
@@ -67,7 +81,7 @@ def list_later_values(root: RootState, key: IdempotencyKey | None) -> list[StepV
 
 def open_step_values(root: RootState, key: IdempotencyKey | None) -> StepValues:
     """Return the record for the values of a trainer's call. That of a startup call is discarded."""
-    if key is None or (isinstance(key, DefaultKey) and key.is_startup):
+    if key is None or is_startup_call(key):
         return StepValues()
     checkpoint_version = root.get_run()[1].version
     root.step_values = {k: v for k, v in root.step_values.items() if k >= checkpoint_version}
@@ -105,9 +119,11 @@ def _record_step_call(root: RootState, key: DefaultKey) -> None:
     }
 
 
-def _find_records(root: RootState, key: IdempotencyKey) -> list[KeyRecord]:
+def _find_records(root: RootState, key: IdempotencyKey, edit_epoch: int) -> list[KeyRecord]:
+    """A launch that has set a startup call's values, and did not repeat it, has replaced it."""
+    min_epoch = edit_epoch if is_startup_call(key) else 0
     records = (table.get(identifier) for table, identifier, _ in _list_entries(root, key))
-    return [record for record in records if record and key.index < record.count]
+    return [each for each in records if each and key.index < each.count and each.epoch >= min_epoch]
 
 
 def _store_key(root: RootState, key: IdempotencyKey, version: int) -> None:

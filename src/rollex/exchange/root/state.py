@@ -226,6 +226,9 @@ class RootState(Struct):
     max_lag_start_step: int = 0
     # Of the last learners, oldest first. One without a `launch_id` has its token here.
     launch_ids: list[int] = []
+    # By `list_setting_paths` and by problem index, the last epoch in which a startup call set it.
+    setting_edit_epochs: dict[str, int] = {}
+    weight_edit_epochs: dict[int, int] = {}
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
