@@ -7,6 +7,7 @@ from rollex.exchange.cell import accounts, bans, reports, ticks
 from rollex.exchange.cell.batches import claims
 from rollex.exchange.cell.batches.seals import (
     abort_batch,
+    is_batch_invalid,
     list_invalid_batch_ids,
     prepare_batch,
     prepare_part,
@@ -135,7 +136,9 @@ def _check_parts(state: State, command: CommitBatch) -> None:
             raise RefusedError(
                 Reason.UNAVAILABLE, f"cell {index} is down, and may have banned a worker"
             )
-    refused_ids = root.refused_batch_ids + list_invalid_batch_ids(state.cell)
+    refused_ids = [*root.refused_batch_ids]
+    if is_batch_invalid(state.cell, batch.batch_id):
+        refused_ids.append(batch.batch_id)
     for index in batch.cell_indexes:
         if (remote := root.remote_cells.get(index)) is not None:
             refused_ids += remote.refused_batch_ids

@@ -66,5 +66,5 @@ def seal_disturbed_claim(seed):
 @pytest.mark.parametrize("seed", range(36))
 def test_seal_has_the_same_result_without_the_claims_record(monkeypatch, seed):
     result = seal_disturbed_claim(seed)
-    monkeypatch.setattr(claims, "record_whole_claims", lambda _parts: None)
+    monkeypatch.setattr(claims, "record_whole_claims", lambda *_: None)
     assert result == seal_disturbed_claim(seed)

@@ -48,7 +48,7 @@ def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
             )
         parts = _select_samples(state, command)
         samples = claim_members(state, parts)
-        record_whole_claims(parts)
+        record_whole_claims(state, parts)
         state.batches.last_claims[command.rank] = (
             command.claim_index,
             [s.sample_id for s in samples],

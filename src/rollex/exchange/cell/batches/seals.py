@@ -20,7 +20,11 @@ from rollex.exchange.cell.batches.rewards import (
 )
 from rollex.exchange.cell.batches.signal_gaps import record_signal
 from rollex.exchange.cell.batches.state import AbortAction
-from rollex.exchange.cell.batches.whole_claims import take_whole_claims
+from rollex.exchange.cell.batches.whole_claims import (
+    WholePart,
+    join_key_prefixes,
+    take_whole_claims,
+)
 from rollex.exchange.cell.lifecycle import (
     CLAIMED,
     EXCLUDED,
@@ -41,7 +45,6 @@ from rollex.exchange.cell.verification.audits import (
     start_probation_audits,
     withhold_sample,
 )
-from rollex.exchange.cell.verification.checks import list_suspected_batch_ids
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.batches import (
     KEY_PREFIX_BYTES,
@@ -68,12 +71,29 @@ _MAX_BURST_SHARE_OF_STEP = 1 / 8
 
 
 def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
+    return _prepare_groups(state, request)[0]
+
+
+def prepare_part(state: CellState, command: PrepareBatch) -> PreparedPart:
+    batch, whole_parts = _prepare_groups(state, command.request)
+    prefixes = b"".join([claim.key_prefixes for _, claim, _ in whole_parts])
+    # The whole groups come first. A claim from before 0.8.0 has no prefixes.
+    if len(prefixes) < KEY_PREFIX_BYTES * sum([len(ids) for _, _, ids in whole_parts]):
+        prefixes = b""
+    other_ids = batch.sample_ids[len(prefixes) // KEY_PREFIX_BYTES :] if state.cell_index else []
+    prefixes += join_key_prefixes(state, state.samples.find_all(other_ids))
+    return PreparedPart(**asdict(batch), key_prefixes=prefixes)
+
+
+def _prepare_groups(
+    state: CellState, request: SealRequest
+) -> tuple[BatchContents, list[WholePart]]:
     batch_id = request.batch_id
     check_epoch(state, batch_id.epoch)
     if known := state.batches.prepared_batches.get(batch_id) or state.batches.committed_batches.get(
         batch_id
     ):
-        return known
+        return known, []
     if batch_id.step != state.version:
         raise RefusedError(
             Reason.CONFLICT if batch_id.step < state.version else Reason.UNAVAILABLE,
@@ -92,34 +112,25 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
     add_baselines(state, batch, whole_parts, parts)
     _add_members(state, batch, [sample for _, members in parts for sample in members])
     state.batches.prepared_batches[batch_id] = batch
-    return batch
-
-
-def prepare_part(state: CellState, command: PrepareBatch) -> PreparedPart:
-    batch = prepare_batch(state, command.request)
-    # No ban is forwarded to cell 0, so its seals need not visit their samples.
-    samples = map(state.samples.get, batch.sample_ids if state.cell_index else ())
-    worker_ids = dict.fromkeys(sample.worker_id for sample in samples if sample)
-    prefixes = (state.workers[key].public_key[:KEY_PREFIX_BYTES] for key in worker_ids)
-    return PreparedPart(**asdict(batch), key_prefixes=b"".join(prefixes))
+    return batch, whole_parts
 
 
 def list_invalid_batch_ids(state: CellState) -> list[BatchId]:
-    """Return the prepared batches with a sample that a seal would no longer take.
+    return [key for key in state.batches.prepared_batches if is_batch_invalid(state, key)]
+
+
+def is_batch_invalid(state: CellState, batch_id: BatchId) -> bool:
+    """Return whether it is a prepared batch with a sample that a seal would no longer take.
 
     After the prepare, its worker was banned or suspected, or it became due for an audit.
     """
-    suspected_ids, queue = list_suspected_batch_ids(state), state.verification.probation_queue
-    return [
-        batch_id
-        for batch_id, batch in state.batches.prepared_batches.items()
-        if batch_id in suspected_ids
-        or any(map(state.batches.prepared_ids.__getitem__, batch.sample_ids))
-        or any(
-            sample.worker_id in queue and not sample.is_reexecuted
-            for sample in state.samples.find_all(batch.sample_ids if queue else [])
-        )
-    ]
+    batch = state.batches.prepared_batches.get(batch_id)
+    sample_ids = batch.sample_ids if batch else []
+    suspicions, queue = state.verification.suspicions, state.verification.probation_queue
+    return any(map(state.batches.prepared_ids.__getitem__, sample_ids)) or any(
+        sample.worker_id in suspicions or (sample.worker_id in queue and not sample.is_reexecuted)
+        for sample in state.samples.find_all(sample_ids if suspicions or queue else [])
+    )
 
 
 def resolve_batches(state: CellState, view: RootView) -> None:

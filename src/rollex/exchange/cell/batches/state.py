@@ -32,6 +32,8 @@ class WholeClaim(Struct, array_like=True, gc=False):
     reexecuted_ids: tuple[int, ...]
     min_version: int
     statistics: GroupStatistics
+    # As in `PreparedPart`, one for each member.
+    key_prefixes: bytes = b""
 
 
 class AbortAction(IntEnum):

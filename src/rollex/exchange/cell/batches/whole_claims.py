@@ -11,6 +11,7 @@ from rollex.exchange.cell.lifecycle import CLAIMED, GroupPart
 from rollex.exchange.cell.scheduling.state import Group
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.audits import list_later_sample_ids
+from rollex.protocol.batches import KEY_PREFIX_BYTES
 from rollex.protocol.commands import SealRequest
 from rollex.protocol.rewards import add_rewards
 from rollex.protocol.samples import Sample
@@ -21,15 +22,15 @@ WholePart = tuple[Group, WholeClaim, list[int]]
 _encode = msgspec.msgpack.Encoder().encode
 
 
-def record_whole_claims(parts: list[GroupPart]) -> None:
+def record_whole_claims(state: CellState, parts: list[GroupPart]) -> None:
     """Call for every claim, so that no record predates the last claim of one of its members."""
     for group, members in parts:
         is_whole = len(members) == group.unfinished_count and not group.statistics.count
         can_record = is_whole and group.first_part is None
-        group.whole_claim = describe_whole_claim(group, members) if can_record else None
+        group.whole_claim = describe_whole_claim(state, group, members) if can_record else None
 
 
-def describe_whole_claim(group: Group, members: list[Sample]) -> WholeClaim:
+def describe_whole_claim(state: CellState, group: Group, members: list[Sample]) -> WholeClaim:
     sample_ids, rewards, reexecuted_ids, min_version = [], [], [], members[0].version
     for sample in members:
         sample_ids.append(sample.sample_id)
@@ -39,7 +40,16 @@ def describe_whole_claim(group: Group, members: list[Sample]) -> WholeClaim:
         if sample.version < min_version:
             min_version = sample.version
     statistics = add_rewards(group.statistics, rewards)
-    return WholeClaim(_encode(sample_ids), tuple(reexecuted_ids), min_version, statistics)
+    prefixes = join_key_prefixes(state, members)
+    return WholeClaim(_encode(sample_ids), tuple(reexecuted_ids), min_version, statistics, prefixes)
+
+
+def join_key_prefixes(state: CellState, samples: list[Sample]) -> bytes:
+    """No ban is forwarded to cell 0, so it needs none."""
+    if not state.cell_index:
+        return b""
+    workers = state.workers
+    return b"".join([workers[each.worker_id].public_key[:KEY_PREFIX_BYTES] for each in samples])
 
 
 def discard_whole_claim(state: CellState, sample: Sample) -> None:
