@@ -11,7 +11,7 @@ import itertools
 import logging
 import math
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -41,6 +41,11 @@ _MIN_READ_BYTES_PER_S = 2e6
 _MIN_READ_DURATION_S = 0.001
 _POLL_INTERVAL_S = 0.1
 _WAIT_COUNT = 4
+
+
+class Preparation(NamedTuple):
+    request: SealRequest
+    task: asyncio.Task[PreparedPart | None]
 
 
 class CellLink:
@@ -119,6 +124,21 @@ class CellLink:
         if contents is None:
             self.abort_batch(request)
         return contents
+
+    def start_prepare(self, request: SealRequest) -> Preparation:
+        return Preparation(request, self._start_task(self.prepare_batch(request)))
+
+    def abort_prepare(self, preparation: Preparation) -> None:
+        """The release must not overtake the prepare."""
+
+        async def abort_part() -> None:
+            # A refusal leaves the samples claimed. Without a result, they are released already.
+            with contextlib.suppress(RollexError):
+                if await preparation.task is None:
+                    return
+            self.abort_batch(preparation.request)
+
+        self._start_task(abort_part())
 
     def abort_batch(self, request: SealRequest) -> None:
         self._release_samples(request.sample_ids, request.batch_id)

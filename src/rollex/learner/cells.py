@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
-from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink, RateComparison
+from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink, Preparation, RateComparison
 from rollex.learner.supply import ReplayedSamples
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.batches import (
     BatchContents,
+    BatchId,
     ClaimedSamples,
     CommittedBatch,
     SampleCounts,
@@ -63,6 +64,7 @@ class MultiCellSupply:
         self._claim_order = deque(self._links)
         self._claim_order.rotate(-rank)
         self._last_claim: tuple[int, asyncio.Task[ClaimedSamples]] | None = None
+        self._preparations: dict[BatchId, dict[CellLink, Preparation]] = {}
 
     async def count_ready_samples(self, query: CountReadySamples, wait_s: float) -> SampleCounts:
         loop = asyncio.get_running_loop()
@@ -87,11 +89,23 @@ class MultiCellSupply:
         )
         return [*chain(*await asyncio.gather(*reads))]
 
+    def prepare_batch(self, request: SealRequest) -> None:
+        if request.batch_id not in self._preparations:
+            self._preparations[request.batch_id] = {
+                link: link.start_prepare(part)
+                for link, part in self._divide_request(request).items()
+            }
+
+    def abort_batch(self, request: SealRequest) -> bool:
+        for link, preparation in self._preparations.pop(request.batch_id).items():
+            link.abort_prepare(preparation)
+        return True
+
     async def seal_batch(self, request: SealRequest) -> SealedBatch:
         """Prepare the batch's part in each cell, and commit the parts of the cells that answer."""
-        requests = self._divide_request(request)
-        results = await asyncio.gather(*map(CellLink.prepare_batch, requests, requests.values()))
-        parts = {link: part for link, part in zip(requests, results, strict=True) if part}
+        self.prepare_batch(request)
+        preparations = self._preparations.pop(request.batch_id)
+        parts = {link: part for link, each in preparations.items() if (part := await each.task)}
         contents = BatchContents([], {})
         for part in parts.values():
             contents.add_part(part)
@@ -110,7 +124,7 @@ class MultiCellSupply:
                     link.record_seal()
             return SealedBatch(index, contents)
         for link in parts:
-            link.abort_batch(requests[link])
+            link.abort_batch(preparations[link].request)
         await self.wait_for_cells()
         return SealedBatch(index, BatchContents([], {}))
 

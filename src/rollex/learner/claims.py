@@ -153,6 +153,15 @@ class ClaimBuffer:
             allow_partial=scope is ClaimScope.ALL,
         )
 
+    def has_read_samples(self, sample_count: int) -> bool:
+        """Return whether a claim of `sample_count` would wait for no call."""
+        for records, read in self._groups:
+            if not read.task.done():
+                break
+            if (sample_count := sample_count - len(records)) <= 0:
+                return True
+        return False
+
     def restore_claim(self, claim: Claim) -> None:
         """Put the samples of a claim that the trainer did not receive back at the front."""
         records = [sample.record for sample in claim.samples]

@@ -50,6 +50,7 @@ from rollex.learner.publishing import Publisher, PublisherOptions
 from rollex.learner.ranks import check_run, enter_session, fetch_run, wait_for_phase, wait_for_run
 from rollex.learner.read_ahead import ReadAhead
 from rollex.learner.replay import StepBatches
+from rollex.learner.seal_queue import PendingSeal, SealQueue
 from rollex.learner.steps import StepOptions, StepPlanner
 from rollex.learner.supply import SampleSupply, SingleCellSupply
 from rollex.learner.task_changes import TaskCalls, build_task_change, submit_problem_set
@@ -88,6 +89,7 @@ T = TypeVar("T")
 Screen = Callable[[list[TrainingSample]], Iterable[int]]
 
 _WAIT_COUNT_INTERVAL_S = 1.0
+_SEND_DELAY_S = 0.001
 # A new session lists this many released checkpoints again, since a crash undoes deletions.
 _RELISTED_URI_COUNT = 256
 _WAIT_SECONDS = Counter("rollex_learner_wait_seconds", "Time spent waiting for claimed samples")
@@ -196,6 +198,7 @@ class LearnerClient(LoopOwner):
         self._supply = self._create_supply()
         self._begin_step(checkpoint.version)
         self._buffer = ClaimBuffer(self._supply, self.epoch, self._rank.index)
+        self._seal_queue = SealQueue(self._supply, self._buffer)
         self._wait_for_phase = partial(wait_for_phase, self._ledger, self._rank, self.epoch)
         wait_until_filled = partial(self._wait_for_phase, StepPhase.FILLED)
         self._read_ahead = ReadAhead(
@@ -252,20 +255,26 @@ class LearnerClient(LoopOwner):
             sample_count,
             time.monotonic() - started_at,
         )
-        while not self.is_replaying and (
-            claim := await self._wait_for_samples(planner.take_claim())
-        ):
-            if claim.samples or claim.unreadable_sample_ids:
-                withheld_ids = await asyncio.to_thread(screen, claim.samples) if screen else ()
-                batch = await self.seal_batch(claim, withheld_ids)
-                planner.record_seal(len(batch.samples))
-                if batch.samples:
+        while not self.is_replaying:
+            if seal := self._seal_queue.take_seal():
+                batch = await self._finish_seal(seal, planner)
+            elif (claim := await self._wait_for_samples(planner.take_claim())) is None:
+                return
+            elif not (claim.samples or claim.unreadable_sample_ids):
+                continue
+            elif screen:
+                batch = await self.seal_batch(claim, await asyncio.to_thread(screen, claim.samples))
+            else:
+                batch = await self._seal_claim(claim, (), planner)
+            planner.record_seal(len(batch.samples))
+            if batch.samples:
+                with self._seal_queue.time_trainer():
                     yield batch
 
     @iterate_on_own_loop
     async def read_sealed_batches(self) -> AsyncIterator[Batch]:
         """Yield this rank's batches that are already sealed for the step in progress."""
-        self._get_buffer()
+        self._abort_queued_seals()
         batches = self._batches
         for index, assignment in (await batches.list_assignments()).items():
             async with self._abort_when_fenced():
@@ -285,6 +294,7 @@ class LearnerClient(LoopOwner):
         claims of a step are its sealed batches, whatever the arguments.
         """
         buffer = self._get_buffer()
+        self._abort_queued_seals()
         self._read_ahead.set_target(0, 0)
         async with self._abort_when_fenced():
             if batch := await self._batches.claim_undelivered_batch():
@@ -307,43 +317,7 @@ class LearnerClient(LoopOwner):
         So is one whose log-probabilities contradict those of its group. A rank's seals must not
         overlap each other or `publish_version`.
         """
-        self._get_buffer()
-        batches = self._batches
-        self._versions.record_training(self.step)
-        if claim.sealed_batch:
-            return batches.deliver_claimed_batch(claim.sealed_batch)
-        if await batches.must_defer_seal():
-            # The claim was taken ahead, in an earlier step. Its samples go to later claims.
-            self._get_buffer().restore_claim(claim)
-            return Batch(self.step, batches.seal_count, [], {})
-        if self.is_replaying:
-            raise RefusedError(
-                Reason.CONFLICT,
-                f"step {self.step} is published, and takes no new samples; while is_replaying, "
-                "train only on read_sealed_batches()",
-            )
-        by_id = {sample.record.sample_id: sample for sample in claim.samples}
-        withheld_ids = [int(sample_id) for sample_id in withheld_sample_ids]
-        compared = claim.samples if self.settings.verification.max_audit_rate else []
-        suspect_ids, contested_ids = self._comparison.find_contradictions(compared)
-        request = SealRequest(
-            BatchId(self.epoch, self.step, self._rank.index, next(self._seal_sequences)),
-            list(by_id),
-            [*dict.fromkeys(withheld_ids + suspect_ids)],
-            claim.unreadable_sample_ids,
-            claim.allow_partial,
-            contested_ids,
-        )
-        async with self._abort_when_fenced():
-            sealed = await self._supply.seal_batch(request)
-        batches.seal_count += 1
-        contents = sealed.contents
-        samples = apply_seal(by_id, contents)
-        _SEALED_SAMPLES.inc(len(samples))
-        batch = create_batch(
-            self.step, sealed.index, samples, contents.statistics, contents.baselines
-        )
-        return batches.record_delivery(batch)
+        return await self._seal_claim(claim, withheld_sample_ids, None)
 
     @run_on_own_loop
     async def publish_version(self, state: TrainerState | None) -> int:
@@ -355,6 +329,7 @@ class LearnerClient(LoopOwner):
         batches, and raises the exception of an earlier checkpoint function.
         """
         buffer = self._get_buffer()
+        self._abort_queued_seals()
         await self._batches.check_delivery()
         if self._rank.index == 0:
             if state is None:
@@ -476,6 +451,7 @@ class LearnerClient(LoopOwner):
     async def close(self) -> None:
         """Stop reading samples and writing a snapshot, and finish a pending checkpoint."""
         if self._buffer is not None:
+            self._seal_queue.close()
             self._read_ahead.close()
             self._buffer.close()
             self._supply.close()
@@ -485,6 +461,71 @@ class LearnerClient(LoopOwner):
         if self._buffer is None:
             raise RuntimeError("call open_session first")
         return self._buffer
+
+    def _abort_queued_seals(self) -> None:
+        """The trainer may have left the loop over `stream_batches`."""
+        self._get_buffer()
+        self._seal_queue.abort_seals()
+
+    async def _seal_claim(
+        self, claim: Claim, withheld_sample_ids: Iterable[int], planner: StepPlanner | None
+    ) -> Batch:
+        self._get_buffer()
+        batches = self._batches
+        self._versions.record_training(self.step)
+        if claim.sealed_batch:
+            return batches.deliver_claimed_batch(claim.sealed_batch)
+        if await batches.must_defer_seal():
+            # The claim was taken ahead, in an earlier step. Its samples go to later claims.
+            self._get_buffer().restore_claim(claim)
+            return Batch(self.step, batches.seal_count, [], {})
+        if self.is_replaying:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"step {self.step} is published, and takes no new samples; while is_replaying, "
+                "train only on read_sealed_batches()",
+            )
+        return await self._finish_seal(self._create_seal(claim, withheld_sample_ids), planner)
+
+    def _create_seal(self, claim: Claim, withheld_sample_ids: Iterable[int]) -> PendingSeal:
+        by_id = {sample.record.sample_id: sample for sample in claim.samples}
+        withheld_ids = [int(sample_id) for sample_id in withheld_sample_ids]
+        compared = claim.samples if self.settings.verification.max_audit_rate else []
+        suspect_ids, contested_ids = self._comparison.find_contradictions(compared)
+        request = SealRequest(
+            BatchId(self.epoch, self.step, self._rank.index, next(self._seal_sequences)),
+            list(by_id),
+            [*dict.fromkeys(withheld_ids + suspect_ids)],
+            claim.unreadable_sample_ids,
+            claim.allow_partial,
+            contested_ids,
+        )
+        return PendingSeal(claim, by_id, request)
+
+    async def _finish_seal(self, seal: PendingSeal, planner: StepPlanner | None) -> Batch:
+        """With `planner`, prepare the next batches while waiting for the ledger."""
+        batches, queue = self._batches, self._seal_queue
+        sealing = asyncio.create_task(self._supply.seal_batch(seal.request))
+        try:
+            async with self._abort_when_fenced():
+                while planner and queue.has_room:
+                    # The requests are sent during this wait.
+                    await asyncio.wait([sealing], timeout=_SEND_DELAY_S)
+                    count = len(seal.samples) + queue.count_samples()
+                    if sealing.done() or not (claim := await planner.take_claim_ahead(count)):
+                        break
+                    queue.add_seal(self._create_seal(claim, ()))
+                sealed = await sealing
+        finally:
+            sealing.cancel()
+        batches.seal_count += 1
+        contents = sealed.contents
+        samples = apply_seal(seal.samples, contents)
+        _SEALED_SAMPLES.inc(len(samples))
+        batch = create_batch(
+            self.step, sealed.index, samples, contents.statistics, contents.baselines
+        )
+        return batches.record_delivery(batch)
 
     def _reclaim_result(self, result: object) -> None:
         match result:

@@ -110,7 +110,7 @@ class StepPlanner:
         buffer, free_count = self._buffer, self._max_count - self._sealed_count
         missing_count = max(0, self._min_count - self._sealed_count)
         self._read_ahead.set_target(free_count, self._max_bytes)
-        await self._wait_for_samples(missing_count)
+        await self._wait_for_samples()
         scope = self._choose_scope()
         self._claimed_at, self._is_final = time.monotonic(), scope is not ClaimScope.COMPLETE
         max_count = min(free_count, self._batch_size)
@@ -136,6 +136,22 @@ class StepPlanner:
         )
         self._read_ahead.set_target(free_count - claimed_count, self._max_bytes)
         return claim
+
+    async def take_claim_ahead(self, unsealed_count: int) -> Claim | None:
+        """Return a whole batch that is read already, if the step will take it in any case.
+
+        `unsealed_count` samples of earlier claims are being sealed.
+        """
+        self._sealed_count += unsealed_count
+        try:
+            has_room = self._max_count - self._sealed_count >= self._batch_size
+            is_needed = has_room and not self._duration_s and not self._is_complete()
+            count = max(self._batch_size, self._count_awaited_samples())
+            if is_needed and self._buffer.has_read_samples(count):
+                return await self.take_claim()
+            return None
+        finally:
+            self._sealed_count -= unsealed_count
 
     def record_seal(self, sample_count: int) -> None:
         self._sealed_count += sample_count
@@ -207,12 +223,14 @@ class StepPlanner:
     def _is_short_claim(self, count: int, max_count: int) -> bool:
         return count <= max(0, max_count - self._settings.group_size)
 
-    async def _wait_for_samples(self, missing_count: int) -> None:
-        """Wait for a whole batch, or near the end for all that the step lacks."""
+    def _count_awaited_samples(self) -> int:
+        """Return a whole batch, or near the end all that the step lacks."""
+        missing_count = max(0, self._min_count - self._sealed_count)
+        return missing_count if missing_count <= self._count_final_samples() else self._batch_size
+
+    async def _wait_for_samples(self) -> None:
         if time.monotonic() >= self._ends_at:
-            count = (
-                missing_count if missing_count <= self._count_final_samples() else self._batch_size
-            )
+            count = self._count_awaited_samples()
             while not await self._poll_samples(count):
                 logger.debug("step %d waits for %d samples in whole groups", self._step, count)
 

@@ -36,6 +36,12 @@ class SampleSupply(Protocol):
 
     async def read_claimed_samples(self, records: list[SampleRecord]) -> list[TrainingSample]: ...
 
+    def prepare_batch(self, request: SealRequest) -> None:
+        """Start the part of a seal that consumes nothing. `seal_batch` or `abort_batch` follows."""
+
+    def abort_batch(self, request: SealRequest) -> bool:
+        """Return whether that releases the samples. Otherwise they are still claimed."""
+
     async def seal_batch(self, request: SealRequest) -> SealedBatch: ...
 
     async def replay_batch(self, batch: CommittedBatch, positions: range) -> ReplayedSamples: ...
@@ -63,6 +69,12 @@ class SingleCellSupply:
 
     async def read_claimed_samples(self, records: list[SampleRecord]) -> list[TrainingSample]:
         return await self._reader.read_claimed_samples(records)
+
+    def prepare_batch(self, request: SealRequest) -> None:
+        pass
+
+    def abort_batch(self, request: SealRequest) -> bool:
+        return False
 
     async def seal_batch(self, request: SealRequest) -> SealedBatch:
         return await self._ledger.submit(SealBatch(request))

@@ -19,6 +19,7 @@ class SealRecorder:
         # The sample IDs of each batch that is being sealed or read, by cell.
         self._parts: dict[BatchId, dict[int, list[int]]] = {}
         self._listed_batches: dict[BatchId, CommittedBatch] = {}
+        self._last_returned_at = 0.0
 
     def record_request(self, request: object, result: Result) -> None:
         """Call with TIMEOUT before `request` is sent, and with REFUSED if it is refused."""
@@ -30,6 +31,8 @@ class SealRecorder:
             return
         invoked_at = self._invocation_times.setdefault(batch_id, time.monotonic())
         if not isinstance(request, PrepareBatch):
+            # A batch may be prepared ahead, but is asked for only after the previous one.
+            invoked_at = self._invocation_times[batch_id] = max(invoked_at, self._last_returned_at)
             self._append_seal(batch_id, invoked_at, [], result)
 
     def record_reply(self, cell_index: int, request: object, reply: Any, invoked_at: float) -> None:
@@ -61,6 +64,7 @@ class SealRecorder:
 
     def _finish_seal(self, batch_id: BatchId, sample_ids: list[int]) -> None:
         self._append_seal(batch_id, self._invocation_times.pop(batch_id), sample_ids, Result.OK)
+        self._last_returned_at = time.monotonic()
 
     def _append_seal(
         self,
