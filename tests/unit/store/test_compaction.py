@@ -5,11 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from rollex.ledger.blobstore.maintenance import select_pack_to_compact
+from rollex.ledger.blobstore.maintenance import Maintenance, select_pack_to_compact
+from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.storage.blob_batch import create_blob
 from rollex.storage.disk import Disk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Pack
+from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
 from tests.support.waiting import wait_until
 
@@ -67,4 +69,31 @@ async def test_unused_ends_of_recycled_packs_trigger_no_compaction(
     finally:
         task.cancel()
         await asyncio.wait([task])
+        directory.close()
+
+
+async def test_compaction_at_the_disk_limit_leaves_spare_packs(tmp_path: Path) -> None:
+    limit_mb, blob_bytes = 40, 2**18
+    directory = PackDirectory(Disk(), tmp_path)
+    directory.set_disk_limit(limit_mb)
+    writer = PackWriter(directory, "maintenance", 0)
+    reader = PackReader(directory, Mock(), Mock())
+    maintenance = Maintenance(Mock(disk_limit_mb=limit_mb), directory, reader, writer)
+    digests = [bytes([index]) * 32 for index in range(128)]
+    tasks = [asyncio.create_task(writer.run_commits())]
+    try:
+        for digest in digests:
+            await maintenance.write_copies([create_blob(digest, 0, bytes(blob_bytes))])
+        directory.remove_blobs(digests[::2])
+        tasks.append(asyncio.create_task(maintenance.run_compactions()))
+        await wait_until(
+            lambda: (
+                len(directory.list_open_packs()) >= len(directory.packs) + 3
+                and directory.count_file_bytes() <= BLOB_SHARE_OF_DISK * limit_mb * 1e6
+            )
+        )
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
         directory.close()

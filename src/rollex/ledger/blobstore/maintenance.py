@@ -33,6 +33,9 @@ GARBAGE_RATIO_RANGE = (0.0625, 1.5)
 GARBAGE_RESERVE_SHARE = 2.0
 # Spare packs are deleted when less than this share of the log's reserve is free.
 SPARE_RESERVE_SHARE = 0.5
+# Garbage leaves room for so many spare packs. At the limit, an emptied pack would be deleted, and
+# a new file's page cache costs more CPU time than the rest of its writes (journal/store-cpu.md).
+SPARE_PACK_COUNT = 4
 MAX_DISK_RETRY_DELAY_S = 1.0
 RESCAN_INTERVAL_S = 1.0
 
@@ -102,7 +105,8 @@ class Maintenance:
             return None
         free_bytes = space.count_usable_bytes(GARBAGE_RESERVE_SHARE)
         file_bytes = self._directory.count_file_bytes()
-        return min(BLOB_SHARE_OF_DISK * limit_mb * 1e6, file_bytes + free_bytes)
+        spare_bytes = SPARE_PACK_COUNT * min(PACK_BYTES, self._directory.max_pack_bytes)
+        return min(BLOB_SHARE_OF_DISK * limit_mb * 1e6 - spare_bytes, file_bytes + free_bytes)
 
     async def _compact_pack(self, pack: Pack) -> bool:
         """Copy the blobs of `pack` to the open pack. Return False if the disk refuses."""
