@@ -30,6 +30,10 @@ MAX_QUEUED_BYTES = 64 * 2**20
 WRITE_RETRY_DELAY_S = 0.1
 # A queue may run this many commits ahead of `commit_interval_s`, so a light load never waits.
 COMMIT_BURST_COUNT = 20
+# A commit of several times this size shows a heavy load, and the next one waits as many intervals,
+# up to the limit. One of half of MAX_GROUP_BYTES does not, or the wait would bound the throughput.
+BYTES_PER_COMMIT_INTERVAL = 128 * 2**10
+MAX_INTERVALS_PER_COMMIT = 3
 # The share of a pack that is written before the next one is prepared.
 PREPARATION_START_SHARE = 0.125
 
@@ -148,7 +152,8 @@ class PackWriter:
         while pack.end_offset < max(self._pack_bytes, MIN_FILL_SHARE * pack.file_bytes):
             if (group := self._take_group()) is None:
                 return
-            end_offset = pack.end_offset + sum(write.byte_count for write in group)
+            group_bytes = sum(write.byte_count for write in group)
+            end_offset = pack.end_offset + group_bytes
             if end_offset > pack.file_bytes:
                 self._directory.check_free_space(self._reserve_share, end_offset - pack.file_bytes)
             started_at = time.monotonic()
@@ -156,11 +161,13 @@ class PackWriter:
             duration_s = time.monotonic() - started_at
             finish_group = partial(self._finish_group, pack, len(group), locations, duration_s)
             loop.call_soon_threadsafe(self._run_callback, finish_group)
-            self._limit_commit_rate()
+            self._limit_commit_rate(group_bytes)
 
-    def _limit_commit_rate(self) -> None:
+    def _limit_commit_rate(self, group_bytes: int) -> None:
         now, interval_s = time.monotonic(), self._commit_interval_s
         earliest_at = now - COMMIT_BURST_COUNT * interval_s
+        if BYTES_PER_COMMIT_INTERVAL < group_bytes < MAX_GROUP_BYTES / 2:
+            interval_s *= min(group_bytes / BYTES_PER_COMMIT_INTERVAL, MAX_INTERVALS_PER_COMMIT)
         self._next_commit_at = max(self._next_commit_at, earliest_at) + interval_s
         if self._next_commit_at > now:
             time.sleep(self._next_commit_at - now)
