@@ -43,6 +43,8 @@ from rollex.transport.security import Security
 from rollex.transport.server import Request, RpcServer
 
 FEED_INTERVAL_S = 0.05
+# Once the store is current, nothing waits for its next poll.
+CURRENT_FEED_INTERVAL_S = 0.1
 # The timeout grows after each failure, because an update may be the whole table.
 FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
@@ -264,7 +266,10 @@ class _Store:
                     was_refused = False
                     timeouts.reset()
                     await self._apply_update(_update_decoder.decode(reply))
-                await asyncio.sleep(FEED_INTERVAL_S)
+                await asyncio.sleep(self._get_feed_interval())
+
+    def _get_feed_interval(self) -> float:
+        return CURRENT_FEED_INTERVAL_S if self._inventory.is_current else FEED_INTERVAL_S
 
     async def _apply_update(self, update: FeedUpdate) -> None:
         """A checkpoint changes many blobs on all stores at once, so puts run between the steps."""
@@ -339,7 +344,7 @@ class _Store:
             # The end of a repair is recorded at once, since the node's status waits for that.
             next_write_at = time.monotonic() + MARKER_INTERVAL_S
             while self._inventory.is_current == is_current and time.monotonic() < next_write_at:
-                await asyncio.sleep(FEED_INTERVAL_S)
+                await asyncio.sleep(self._get_feed_interval())
 
     def _list_writers(self) -> list[PackWriter]:
         return [self._sample_writer, self._bulk_writer, self._maintenance_writer]
