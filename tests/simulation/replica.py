@@ -205,12 +205,33 @@ class SimulatedReplica:
         if not self._is_taking_snapshot and core.is_snapshot_due(max_log_bytes):
             self._is_taking_snapshot = True
             self._start_snapshot()
+        if not self._is_taking_snapshot:
+            self._start_skip()
         delay = TIMER_INTERVAL // 2 + world.draw_duration(TIMER_INTERVAL)
         world.schedule(delay, self.run_event, self._run_timers)
 
     def _start_snapshot(self) -> None:
         snapshot, job = self.core.start_snapshot()
         self._send_job(job, snapshot.index, snapshot)
+
+    def _start_skip(self) -> None:
+        """Copy the leader's snapshot whenever it is ahead of the applier."""
+        follower, state = self.node.follower, self.node.state
+        if follower is None:
+            return
+        first_index = max(state.log.snapshot.index, self.core.jobs.sent_index)
+        snapshots = self._cluster.disks[follower.leader_index].image.snapshots
+        if first_index < (index := max(snapshots, default=0)) <= state.commit_index:
+            self._is_taking_snapshot, chunks = True, snapshots[index]
+            snapshot = replace(state.log.describe_snapshot(index), chunk_count=len(chunks))
+            delay = self.world.draw_duration(300)
+            self.world.schedule(delay, self.run_event, self._finish_skip, snapshot, chunks)
+
+    def _finish_skip(self, snapshot: Snapshot, chunks: list[bytes]) -> None:
+        self._finish_snapshot(snapshot, chunks)
+        if not self._disk.is_full:
+            self.world.counters["entries skipped"] += snapshot.index > self.core.jobs.sent_index
+            self.core.jobs.restore_snapshot(snapshot, chunks)
 
     def _finish_snapshot(self, snapshot: Snapshot, chunks: list[bytes]) -> None:
         self._is_taking_snapshot = False

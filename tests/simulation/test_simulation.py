@@ -27,6 +27,7 @@ RARE_PATHS = {
     "disk trusted",
     "election by transfer",
     "entries fetched",
+    "entries skipped",
     "failed verdict after a lift",
     *(f"gateway move: {action}" for action in ("abort", "close", "dial", "drain")),
     "page archived",

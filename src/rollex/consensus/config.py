@@ -43,7 +43,10 @@ class Config:
     # a follower that catches up, and commits nothing meanwhile.
     max_inflight_bytes: int = 2 * 2**20
     max_uncommitted_bytes: int = 64 * 2**20
-    max_unapplied_bytes: int = 64 * 2**20
+    # A node that lags normally copies a snapshot long before this. The limit grows in proportion to
+    # a snapshot of over `small_snapshot_chunk_count` chunks, as the log between two snapshots does.
+    max_unapplied_bytes: int = 192 * 2**20
+    small_snapshot_chunk_count: int = 32
     # No result leaves the state machine before its job is complete, so jobs are small.
     job_bytes: int = 32 * 2**10
     # Enough jobs to keep it busy. Long polls and the store's feed wait behind at most this much.

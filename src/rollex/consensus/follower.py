@@ -36,6 +36,10 @@ class Follower:
         self.heard_at_ms = self._state.now_ms
         self._is_reply_due = True
 
+    def request_reply(self) -> None:
+        """Reply without waiting for an fsync, so that the leader keeps its quorum."""
+        self._is_reply_due = True
+
     def handle_chunk(self, chunk: SnapshotChunk) -> None:
         self.observe_leader()
         self._check_position(Position(chunk.snapshot.term, chunk.snapshot.index))
@@ -58,7 +62,7 @@ class Follower:
             durable_index,
             self._conflict_hint,
             *state.get_snapshot_progress(),
-            state.apply_lag_ms,
+            state.applied_time_ms,
         )
         state.send(self.leader_index, reply)
         self._reported_durable_index = durable_index

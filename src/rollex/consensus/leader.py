@@ -62,7 +62,7 @@ class Leader:
         """Append `command`, stamped with ledger time, and return its index."""
         state, log = self._state, self._state.log
         last_time_ms = log.get_entry(log.last_index).time_ms
-        max_time_ms = log.get_entry(state.commit_index).time_ms + state.config.max_uncommitted_ms
+        max_time_ms = state.commit_time_ms + state.config.max_uncommitted_ms
         if state.applied_time_ms is not None:
             max_time_ms = min(max_time_ms, state.applied_time_ms + state.config.max_unapplied_ms)
         elapsed_ms = 0 if self.is_time_paused else state.now_ms - self._stamped_at_ms

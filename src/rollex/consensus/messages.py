@@ -66,7 +66,8 @@ class AppendReply(_Message, frozen=True):
     # How much the sender has of a snapshot that it is receiving.
     snapshot_index: int
     chunk_count: int
-    apply_lag_ms: int = 0
+    # The sender's `State.applied_time_ms`.
+    applied_time_ms: int | None = None
 
 
 class TransferLeadership(_Message, frozen=True):

@@ -15,7 +15,7 @@ class Progress:
         self.heard_at_ms = state.now_ms
 
         self.match_index = 0
-        self.apply_lag_ms = 0
+        self.applied_time_ms: int | None = None
         # As of its last reply. A follower that is down may need a snapshot, but receives none.
         self.is_receiving_snapshot = False
         self._state = state
@@ -36,6 +36,10 @@ class Progress:
     def is_silent(self) -> bool:
         return self._state.now_ms - self.heard_at_ms >= self._state.config.election_timeout_ms
 
+    @property
+    def apply_lag_ms(self) -> int:
+        return self._state.measure_lag_ms(self.applied_time_ms)
+
     def handle_reply(self, reply: AppendReply) -> None:
         state = self._state
         if reply.incarnation != self._incarnation:
@@ -46,7 +50,7 @@ class Progress:
             self.quorum_index = max(self.quorum_index, reply.durable_index)
             self.read_round = max(self.read_round, reply.read_round)
             self.heard_at_ms = state.now_ms
-        self.apply_lag_ms = reply.apply_lag_ms
+        self.applied_time_ms = reply.applied_time_ms
         self.match_index = max(self.match_index, reply.match_index)
         self._durable_index = max(self._durable_index, reply.durable_index)
 

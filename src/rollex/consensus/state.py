@@ -69,9 +69,20 @@ class State:
     @property
     def apply_lag_ms(self) -> int:
         """The ledger time between the last applied entry and the last committed one."""
-        if self.applied_time_ms is None:
-            return 0
-        return max(0, self.log.get_entry(self.commit_index).time_ms - self.applied_time_ms)
+        return self.measure_lag_ms(self.applied_time_ms)
+
+    @property
+    def commit_time_ms(self) -> int:
+        return self.log.get_entry(self.commit_index).time_ms
+
+    @property
+    def is_election_waiting(self) -> bool:
+        """Whether the next write has a term or a vote."""
+        return self.term != self._pending_term or bool(self._messages_after_next_write)
+
+    @property
+    def has_unwritten_snapshot(self) -> bool:
+        return self._unwritten_chunks is not None
 
     @property
     def is_disk_intact(self) -> bool:
@@ -81,6 +92,10 @@ class State:
     @property
     def has_lost_log_or_blobs(self) -> bool:
         return self.has_lost_data or self._has_lost_blobs
+
+    def measure_lag_ms(self, time_ms: int | None) -> int:
+        """Return the ledger time from `time_ms` to the last committed entry, or 0 for None."""
+        return 0 if time_ms is None else max(0, self.commit_time_ms - time_ms)
 
     def set_term(self, term: int, voted_for: int | None) -> None:
         self.term, self.voted_for = term, voted_for

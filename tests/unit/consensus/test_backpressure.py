@@ -7,10 +7,10 @@ from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState
 from rollex.consensus.log import Entry, Position, Snapshot
 from rollex.consensus.messages import Append, SnapshotChunk, VoteReply, VoteRequest
+from rollex.ledger.replica.applier import Report
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.jobs import JobQueue
 from rollex.ledger.replica.status import describe_waiting_reason
-from tests.support.known_issues import mark_known_issue
 from tests.unit.consensus.test_scenarios import Nodes
 
 CONFIG = Config(0, max_unapplied_bytes=10_000)
@@ -44,8 +44,16 @@ def test_entries_after_an_unloaded_snapshot_count_as_backlog():
 
 def test_second_snapshot_waits_until_the_first_is_loaded():
     core = create_follower()
-    assert deliver_message(core, create_snapshot_message(100))
-    assert not deliver_message(core, create_snapshot_message(200))
+    jobs = []
+    for index in 100, 200, 300:
+        core.node.receive(create_snapshot_message(index))
+        assert core.take_write() is not None
+        core.node.confirm_write()
+        jobs += core.take_jobs()
+    assert [job.previous_index for job in jobs] == [100]
+    core.handle_report(Report([], None, True, [], False, 0, {}))
+    assert core.jobs.is_restoring
+    assert [job.previous_index for job in core.take_jobs()] == [300]
 
 
 def test_backlog_behind_a_received_snapshot_does_not_delay_that_snapshot():
@@ -78,7 +86,6 @@ def test_follower_that_lags_has_a_waiting_reason():
     assert "behind its log" in describe_waiting_reason(core, None)
 
 
-@mark_known_issue("a follower with a full backlog withholds the fsync of its vote")
 def test_follower_with_a_full_backlog_votes_at_once_when_its_leader_is_lost():
     core = create_follower()
     entries = [Entry(1, 0, bytes(2 * CONFIG.max_unapplied_bytes))]
@@ -87,3 +94,13 @@ def test_follower_with_a_full_backlog_votes_at_once_when_its_leader_is_lost():
     deliver_message(core, VoteRequest(2, 2, 0, Position(1, 1), False, False))
     replies = [message for _, message in core.node.take_messages()]
     assert any(isinstance(reply, VoteReply) and reply.is_granted for reply in replies)
+
+
+def test_follower_that_withholds_its_fsyncs_still_answers_its_leader():
+    core = create_follower()
+    entries = [Entry(1, 0, bytes(2 * CONFIG.max_unapplied_bytes))]
+    deliver_message(core, Append(1, 1, Position(0, 0), [], 0, 0))
+    core.node.take_messages()
+    assert not deliver_message(core, Append(1, 1, Position(0, 0), entries, 1, 0))
+    ((_, reply),) = core.node.take_messages()
+    assert (reply.match_index, reply.durable_index) == (1, 0)

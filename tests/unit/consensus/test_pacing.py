@@ -84,7 +84,8 @@ def test_tick_carries_the_delays_of_the_leader_and_of_the_more_current_follower(
         core.node.confirm_write()
         index = state.log.last_index
         for sender, lag_ms in (1, 9000), (2, 700):
-            reply = AppendReply(sender, state.term, 1, True, 0, index, index, None, 0, 0, lag_ms)
+            time_ms = state.log.get_entry(index).time_ms - lag_ms
+            reply = AppendReply(sender, state.term, 1, True, 0, index, index, None, 0, 0, time_ms)
             leader.handle_reply(reply)
         jobs.extend(core.take_jobs())
         return decode_log_command(list_commands(core)[-1]).command

@@ -38,7 +38,7 @@ class Followers:
             for node_index, index in SNAPSHOT_INDEXES.items()
         ]
 
-    async def fetch_snapshot_chunk(self, node_index, chunk_index):
+    async def fetch_snapshot_chunk(self, node_index, chunk_index, _allows_unconfirmed):
         snapshot = self._snapshots[node_index]
         if (node_index, chunk_index) == (1, 1):
             snapshot = self._alter_reply(snapshot)

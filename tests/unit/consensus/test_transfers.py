@@ -170,3 +170,20 @@ def test_leader_with_a_stalled_applier_chooses_the_follower_that_is_current(lagg
         assert nodes.commit(b"command")
     transfer = nodes.policies[nodes.a].start_due_transfer(apply_stall_ms=10_000)
     assert transfer.successor_index not in (nodes.a, lagging_index)
+
+
+@pytest.mark.parametrize("is_other_node_current", [True, False])
+def test_lagging_node_that_wins_an_election_hands_over_to_a_current_one(is_other_node_current):
+    nodes = Nodes()
+    for _ in range(20):
+        assert nodes.commit(b"command")
+    lagging, other = nodes.running[nodes.b].state, nodes.running[nodes.c].state
+    lagging.applied_time_ms = 0
+    other.applied_time_ms = other.commit_time_ms if is_other_node_current else 500
+    nodes.isolate(nodes.c)
+    assert nodes.commit(b"only the lagging follower has this entry")
+    nodes.kill(nodes.a)
+    nodes.blocked_links = set()
+    nodes.run_for(5000)
+    assert nodes.get_leader_index() == (nodes.c if is_other_node_current else nodes.b)
+    assert len(nodes.transfer_times_ms) == is_other_node_current

@@ -194,6 +194,10 @@ class Inventory:
         self._retain_blobs(digests, expires_at_ms, is_bulk=is_bulk)
         return Receipt(self.node_index, self.incarnation, expires_at_ms)
 
+    def record_commit_time(self, time_ms: int) -> None:
+        """Keep the receipts of samples useful while the replica's applier gives no update."""
+        self._commit_time_ms = max(self._commit_time_ms, time_ms)
+
     def record_copies(self, digests: list[bytes]) -> None:
         """Note durable, verified copies that no receipt was asked for."""
         self._retain_blobs(digests, 0, is_bulk=False)
@@ -278,7 +282,7 @@ class Inventory:
         # A restarted replica replays states that lack blobs which were already seen to be live.
         self._may_delete = update.time_ms > self._time_ms and update.incarnation == self.incarnation
         self._time_ms = max(self._time_ms, update.time_ms)
-        self._commit_time_ms = update.commit_time_ms
+        self.record_commit_time(update.commit_time_ms)
 
         has_new_check = update.check_id not in (None, self._check_id)
         if update.incarnation == self.incarnation and (has_new_check or not was_registered):

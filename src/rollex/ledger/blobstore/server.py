@@ -22,6 +22,7 @@ from rollex.ledger.blobstore.maintenance import Maintenance, retry_disk_call
 from rollex.ledger.blobstore.public_flags import run_flag_comparisons
 from rollex.ledger.blobstore.repair import Repairer
 from rollex.ledger.blobstore.repair_pacer import RepairPacer
+from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.store_connection import MAX_DIGESTS_PER_GET, StoreMethod
 from rollex.protocol.blobs import compute_digest
@@ -47,12 +48,15 @@ FEED_INTERVAL_S = 0.05
 CURRENT_FEED_INTERVAL_S = 0.1
 # The timeout grows after each failure, because an update may be the whole table.
 FEED_TIMEOUTS_S = (1.0, 8.0)
+COMMIT_TIME_INTERVAL_S = 0.5
 REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 MARKER_INTERVAL_S = 1.0
 SAMPLE_COMMIT_INTERVAL_S = 0.005
 # A store deletes only what its replica has applied. Beyond this lag it keeps to `disk_limit_mb`.
 MAX_FEED_LAG_S = 3.0
+# Beyond this lag it takes no sample, which bounds its files without that limit too.
+MAX_SAMPLE_FEED_LAG_S = 300.0
 
 _logger = logging.getLogger(__name__)
 # A role can read only the blobs whose digests the replicas give it.
@@ -63,6 +67,7 @@ _ROLES_BY_METHOD: dict[int, tuple[Role, ...]] = {
 }
 
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
+_status_decoder = msgspec.msgpack.Decoder(NodeStatus)
 _READ_BYTES = Counter("rollex_store_read_bytes", "Bytes of blobs sent to clients and peers.")
 _CORRUPT_BLOBS = Counter("rollex_store_corrupt_blobs", "Local copies that failed verification.")
 _REGISTERED = Gauge("rollex_store_registered", "1 while the store can give receipts.")
@@ -172,6 +177,7 @@ class _Store:
                 tasks.create_task(maintenance.run_scrubs())
                 tasks.create_task(maintenance.run_compactions())
                 tasks.create_task(self._follow_feed())
+                tasks.create_task(self._follow_commit_time())
                 tasks.create_task(self._maintain_registration())
                 tasks.create_task(self._monitor_files())
                 if options.marker is not None:
@@ -193,9 +199,12 @@ class _Store:
         is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
         if not self._inventory.is_registered:
             raise RefusedError(Reason.UNAVAILABLE, "the store has not registered with the ledger")
-        if self._is_over_limit and time.monotonic() - self._current_at > MAX_FEED_LAG_S:
+        lag_s = time.monotonic() - self._current_at
+        if self._is_over_limit and lag_s > MAX_FEED_LAG_S:
             detail = "the store's files exceed `disk_limit_mb`, and its replica lags"
             raise RefusedError(Reason.UNAVAILABLE, detail)
+        if lag_s > MAX_SAMPLE_FEED_LAG_S and not is_bulk:
+            raise RefusedError(Reason.UNAVAILABLE, f"the store's replica lags by {lag_s:.0f} s")
         if not all(blob.is_intact() for blob in blobs):
             raise RefusedError(Reason.UNAVAILABLE, "a blob does not match its checksum")
         if request.connection.role is Role.GATEWAY and not all(map(self._is_payload, blobs)):
@@ -270,6 +279,19 @@ class _Store:
 
     def _get_feed_interval(self) -> float:
         return CURRENT_FEED_INTERVAL_S if self._inventory.is_current else FEED_INTERVAL_S
+
+    async def _follow_commit_time(self) -> None:
+        """The quorum may need this store while the applier is too busy to answer a poll."""
+        options = self._options
+        replica = RpcClient(options.replica_addresses[options.node_index], options.security)
+        with contextlib.closing(replica):
+            while True:
+                await asyncio.sleep(COMMIT_TIME_INTERVAL_S)
+                if time.monotonic() - self._current_at > COMMIT_TIME_INTERVAL_S:
+                    with contextlib.suppress(RefusedError, UnavailableError):
+                        reply = await replica.call(Method.GET_NODE_STATUS, timeout_s=1.0)
+                        status = _status_decoder.decode(reply)
+                        self._inventory.record_commit_time(status.commit_time_ms)
 
     async def _apply_update(self, update: FeedUpdate) -> None:
         """A checkpoint changes many blobs on all stores at once, so puts run between the steps."""

@@ -38,7 +38,8 @@ class Method(IntEnum):
     READ_FILE = 10
     # The body replaces the node's file of the checkpoints that backups need.
     WRITE_CHECKPOINT_RECORD = 11
-    # Takes a chunk index. Gives the description of the node's current snapshot, and that chunk.
+    # Takes a chunk index, and whether a snapshot that no peer has confirmed will do. Gives the
+    # description of the node's current snapshot, and that chunk.
     READ_SNAPSHOT_CHUNK = 12
     # A leader proposes the entry. Every node replies with its status.
     SET_BARRIER = 13
@@ -179,6 +180,8 @@ class NodeStatus(Struct, frozen=True):
     client_roles: list[Role] = []
     # The age of the oldest committed entry that is not applied.
     apply_delay_ms: int = 0
+    # The ledger time of the last committed entry.
+    commit_time_ms: int = 0
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""

@@ -17,12 +17,17 @@ QUERIES_PER_JOB = 8
 MAX_UNREPORTED_QUERIES = 64
 # Nobody waits for a follower's results, so it saves CPU time by sending fewer jobs.
 FOLLOWER_JOB_INTERVAL_MS = 100
+# After loading a snapshot, a follower's applier serves its store's feed before it loads the next:
+# for as long as the load took, up to this.
+MAX_RESTORE_PAUSE_MS = 10_000
 
 
 @dataclass(slots=True)
 class _PendingJob:
     job: Job = field(default_factory=Job)
     entry_bytes: int = 0
+    # The ledger time of the state after the job, if the job changes it.
+    time_ms: int | None = None
     # One per entry, and then one per query.
     responders: list[Responder | None] = field(default_factory=list)
     feed_responder: Responder | None = None
@@ -42,7 +47,9 @@ class JobQueue:
         self._next: _PendingJob | None = None
         self._unreported: deque[_PendingJob] = deque()
         self._unreported_bytes = self._unreported_query_count = 0
-        self._restored_index = 0
+        self._restored_index = self._next_restore_at_ms = 0
+        # The newest snapshot that waits for the applier, with its chunks.
+        self._next_snapshot: tuple[Snapshot, list[bytes]] | None = None
         # Each with the index that the state must have reached.
         self._queries: deque[tuple[int, Call]] = deque()
         self._watch_ids = itertools.count()
@@ -63,7 +70,7 @@ class JobQueue:
 
     @property
     def is_restoring(self) -> bool:
-        return self.applied_index < self._restored_index
+        return self.applied_index < self._restored_index or self._next_snapshot is not None
 
     @property
     def backlog_bytes(self) -> int:
@@ -76,9 +83,10 @@ class JobQueue:
         return len(self._queries)
 
     def restore_snapshot(self, snapshot: Snapshot, chunks: list[bytes]) -> None:
-        self._get_next().job.snapshot_chunks = chunks
-        self.sent_index = self._restored_index = snapshot.index
-        self._state.applied_time_ms = snapshot.time_ms
+        """Replace the state, unless it reaches `snapshot` first. At most one snapshot waits."""
+        if self._next_snapshot is None or self._next_snapshot[0].index < snapshot.index:
+            self._next_snapshot = snapshot, chunks
+        self._add_snapshot(may_pause=True)
 
     def add_query(self, call: Call) -> None:
         """Run `call` on a state that includes every entry that is committed now."""
@@ -100,7 +108,7 @@ class JobQueue:
         self._is_feed_polled = True
         pending = self._get_next()
         pending.job.feed_request, pending.job.is_caught_up = request, is_caught_up
-        pending.job.commit_time_ms = self._state.log.get_entry(self._state.commit_index).time_ms
+        pending.job.commit_time_ms = self._state.commit_time_ms
         pending.feed_responder = responder
 
     def take_jobs(self, calls: dict[int, Call] | None) -> list[Job]:
@@ -109,6 +117,7 @@ class JobQueue:
         state, times_ms = self._state, self._commit_times_ms
         if state.commit_index > (times_ms[-1][0] if times_ms else self.applied_index):
             times_ms.append((state.commit_index, state.now_ms))
+        self._add_snapshot(may_pause=calls is None)
         while True:
             self._add_entries(calls)
             self._add_queries()
@@ -125,11 +134,15 @@ class JobQueue:
         """Answer the calls of the oldest unreported job, and return that job."""
         pending = self._unreported.popleft()
         self._unreported_bytes -= pending.entry_bytes
-        self._progress_at_ms = self._state.now_ms
+        now_ms = self._state.now_ms
+        if pending.job.snapshot_chunks is not None:
+            pause_ms = min(now_ms - self._progress_at_ms, MAX_RESTORE_PAUSE_MS)
+            self._next_restore_at_ms = now_ms + pause_ms
+        self._progress_at_ms = now_ms
         self.applied_index = pending.job.previous_index
         self.apply_time_s += report.apply_time_s
-        if pending.job.entries:
-            self._state.applied_time_ms = pending.job.entries[-1].time_ms
+        if pending.time_ms is not None:
+            self._state.applied_time_ms = pending.time_ms
         self._unreported_query_count -= len(pending.job.queries)
         for count, (responder, result) in enumerate(
             zip(pending.responders, report.results, strict=True)
@@ -149,9 +162,22 @@ class JobQueue:
             self._next = _PendingJob()
         return self._next
 
+    def _add_snapshot(self, *, may_pause: bool) -> None:
+        if self._next_snapshot is None:
+            return
+        snapshot, chunks = self._next_snapshot
+        if snapshot.index > self.sent_index:
+            is_pausing = may_pause and self._state.now_ms < self._next_restore_at_ms
+            if is_pausing or self.applied_index < self._restored_index:
+                return
+            pending = self._get_next()
+            pending.job.snapshot_chunks, pending.time_ms = chunks, snapshot.time_ms
+            self.sent_index = self._restored_index = snapshot.index
+        self._next_snapshot = None
+
     def _add_entries(self, calls: dict[int, Call] | None) -> None:
         state, log, index = self._state, self._state.log, self.sent_index
-        # The state is below `base_index` from the arrival of a snapshot until `restore_snapshot`.
+        # The state is below `base_index` from the arrival of a snapshot until `_add_snapshot`.
         if not log.base_index <= index < state.commit_index:
             return
         if self._unreported_bytes >= state.config.max_unreported_bytes:
@@ -173,6 +199,7 @@ class JobQueue:
             self.sent_index += 1
             call = calls.pop(self.sent_index, None)
             pending.job.entries.append(entry)
+            pending.time_ms = entry.time_ms
             pending.responders.append(None if call is None else call.responder)
         pending.entry_bytes = log.count_bytes(index, self.sent_index)
 

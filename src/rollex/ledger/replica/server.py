@@ -532,6 +532,7 @@ class _Replica:
             and not (node.recovery and node.recovery.may_be_rolled_back),
             client_roles=self._list_client_roles(),
             apply_delay_ms=self._core.jobs.apply_delay_ms,
+            commit_time_ms=state.commit_time_ms,
             barrier_state=self._get_barrier_state(),
         )
 

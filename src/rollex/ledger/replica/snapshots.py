@@ -2,6 +2,9 @@
 
 Copy-on-write then saturates an applier with a large state for seconds. Only the leader's delays
 clients, so a leader copies a follower's snapshot instead (journal/step-end.md).
+
+A follower whose applier lags copies the leader's, and skips the entries before it. That bounds its
+log and its store's garbage, while it goes on confirming entries.
 """
 
 import asyncio
@@ -13,6 +16,7 @@ from concurrent import futures
 import msgspec
 from msgspec.structs import replace
 
+from rollex.consensus.leader import Leader
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
 from rollex.ledger.replica import metrics
@@ -38,13 +42,25 @@ MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
 # The size of a snapshot and the log after it, from which the state counts as large.
 LARGE_STATE_BYTES = 16 * 2**20
+# From this lag a follower skips entries, and a leader expects no snapshot from it.
+SKIP_LAG_MS = 5000
+# From this lag it also takes a snapshot that the third node has not confirmed.
+UNCONFIRMED_SKIP_LAG_MS = 30_000
+# Loading a snapshot takes less time than applying this share of its size as log.
+MIN_SKIPPED_SHARE = 0.5
 # A copy waits this many times as long as each chunk took, which leaves the link to replication.
 _CHUNK_PAUSE_FACTOR = 2
 _COPY_RETRY_INTERVAL_S = 1.0
 _COPY_TIMEOUT_S = 30.0
 
-_index_decoder = msgspec.msgpack.Decoder(Natural)
+_chunk_request_decoder = msgspec.msgpack.Decoder(tuple[Natural, bool])
 _logger = logging.getLogger(__name__)
+
+
+def _lacks_snapshot_source(leader: Leader) -> bool:
+    """Whether a follower waits for the leader's snapshot, and no other can supply one."""
+    lags_ms = [f.apply_lag_ms for f in leader.followers.values() if not f.is_silent]
+    return min(lags_ms, default=0) >= SKIP_LAG_MS
 
 
 class Snapshots:
@@ -69,6 +85,7 @@ class Snapshots:
         self._corrupt_snapshot: Snapshot | None = None
         self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
+        self._next_skip_at = 0.0
 
     @property
     def snapshot_bytes(self) -> int:
@@ -85,13 +102,11 @@ class Snapshots:
         return None if data is None else replace(message, data=data)
 
     def handle_read_chunk(self, request: Request) -> None:
-        """Serve only a snapshot after which a peer has confirmed this node's state checksum."""
-        snapshot, chunk_index = (
-            self._state.log.snapshot,
-            decode_message(_index_decoder, request.body),
-        )
+        """A snapshot is confirmed once a later checksum of this node's state matches a peer's."""
+        snapshot = self._state.log.snapshot
+        chunk_index, allows_unconfirmed = decode_message(_chunk_request_decoder, request.body)
         is_confirmed = snapshot.index <= self._core.comparison.confirmed_index
-        is_servable = is_confirmed and chunk_index < snapshot.chunk_count
+        is_servable = (is_confirmed or allows_unconfirmed) and chunk_index < snapshot.chunk_count
         if not is_servable or (data := self._read_chunk(snapshot, chunk_index)) is None:
             raise RefusedError(
                 Reason.UNAVAILABLE,
@@ -120,6 +135,9 @@ class Snapshots:
             if core.is_snapshot_due(0):
                 await self._fork_snapshot()
             return
+        # A fork would wait for a stalled applier, and delay the next skip.
+        if await self._skip_entries() or (leader is None and core.is_applier_stalled):
+            return
         # In proportion to the snapshot's size, which bounds write amplification.
         due_bytes = limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
         is_sending = leader is not None and leader.is_sending_snapshot
@@ -130,7 +148,7 @@ class Snapshots:
             return
         is_small = self.snapshot_bytes + core.count_log_bytes() < LARGE_STATE_BYTES
         # At the upgrade barrier, a fork delays no command.
-        if leader is None or is_small or core.is_at_barrier:
+        if leader is None or is_small or core.is_at_barrier or _lacks_snapshot_source(leader):
             await self._fork_snapshot()
             return
         started_at = time.monotonic()
@@ -168,14 +186,46 @@ class Snapshots:
             return True
         return False
 
-    async def _fetch_chunks(self, peer_index: int, snapshot: Snapshot) -> list[bytes]:
+    async def _skip_entries(self) -> bool:
+        """Adopt the leader's snapshot if this node lags far behind it, and return whether so."""
+        state, jobs, follower = self._state, self._core.jobs, self._core.node.follower
+        lag_ms = max(state.apply_lag_ms, jobs.apply_delay_ms)
+        if follower is None or lag_ms < SKIP_LAG_MS or time.monotonic() < self._next_skip_at:
+            return False
+        self._next_skip_at = time.monotonic() + _COPY_RETRY_INTERVAL_S
+        try:
+            status = await self._peers.fetch_status(follower.leader_index)
+            log, index = state.log, status.snapshot_index
+            first_index = max(log.snapshot.index, jobs.sent_index)
+            if not first_index < index <= state.commit_index:
+                return False
+            if log.count_bytes(first_index, index) < MIN_SKIPPED_SHARE * status.snapshot_bytes:
+                return False
+            snapshot = log.describe_snapshot(index)
+            chunks = await self._fetch_chunks(
+                status.node_index, snapshot, allows_unconfirmed=lag_ms >= UNCONFIRMED_SKIP_LAG_MS
+            )
+        except (RefusedError, UnavailableError) as error:
+            _logger.debug("cannot copy the leader's snapshot: %r", error)
+            return False
+        await self._store_snapshot(snapshot, chunks, time.monotonic())
+        self._core.jobs.restore_snapshot(snapshot, chunks)
+        _logger.warning("the applier lags by %d ms, and skips to index %d", lag_ms, index)
+        return True
+
+    async def _fetch_chunks(
+        self, peer_index: int, snapshot: Snapshot, *, allows_unconfirmed: bool = False
+    ) -> list[bytes]:
         """`snapshot` is that of this node's log, without its chunk count."""
-        leader, chunks, chunk_count = self._core.node.leader, list[bytes](), 1
+        node, chunks, chunk_count = self._core.node, list[bytes](), 1
+        role = node.leader or node.follower
         while len(chunks) < chunk_count:
             started_at = time.monotonic()
-            served, chunk = await self._peers.fetch_snapshot_chunk(peer_index, len(chunks))
+            served, chunk = await self._peers.fetch_snapshot_chunk(
+                peer_index, len(chunks), allows_unconfirmed
+            )
             # Under another leader, the peer may have received other bytes for the same index.
-            has_same_term = leader is not None and self._core.node.leader is leader
+            has_same_term = role is not None and (node.leader or node.follower) is role
             if replace(served, chunk_count=0) != snapshot or not has_same_term:
                 raise UnavailableError(f"the term or the snapshot {snapshot.index} has changed")
             chunks.append(chunk)

@@ -63,6 +63,7 @@ class TransferPolicy:
     def _start_term(self, leader: Leader | None) -> None:
         state = self._node.state
         self._leader, self._term_started_at_ms, self._retry_at_ms = leader, state.now_ms, 0
+        self._term_start_time_ms = state.log.get_entry(state.log.last_index).time_ms
         self._disk, self._speeds = _DiskMonitor(state), _SpeedMonitor(state.config)
         # By follower, the consecutive samples in which it reached the root and this node did not.
         self._root_scores: dict[int, int] = {}
@@ -134,6 +135,8 @@ class TransferPolicy:
             # The successor's applier may be stalled too, so repeats must reach every node.
             successor = min(leader.followers.values(), key=rank_in_rotation)
             return Transfer(successor.peer_index, "this node's applier is stalled", is_blocked=True)
+        if (successor_index := self._find_current_follower(leader)) is not None:
+            return Transfer(successor_index, "this node's applier is behind", is_blocked=True)
         if self._disk.slow_ms >= config.slow_disk_timeout_ms:
             successor = min(
                 leader.followers.values(), key=lambda f: (*rank_by_readiness(f), -f.quorum_index)
@@ -149,6 +152,24 @@ class TransferPolicy:
         if (node_index := self._speeds.faster_index) is not None:
             return Transfer(node_index, "that node applies entries faster", is_blocked=False)
         return self._link.transfer
+
+    def _find_current_follower(self, leader: Leader) -> int | None:
+        """Return a follower that could answer sooner, while this node applies earlier terms.
+
+        The longest log wins an election, however little of it is applied.
+        """
+        if (own_time_ms := self._node.state.applied_time_ms) is None:
+            return None
+        min_time_ms = own_time_ms + MAX_SUCCESSOR_LAG_MS
+        if min_time_ms >= self._term_start_time_ms:
+            return None
+        times_ms = {
+            index: follower.applied_time_ms or 0
+            for index, follower in leader.followers.items()
+            if follower.quorum_index > 0 and not follower.is_silent
+        }
+        index = max(times_ms, key=times_ms.__getitem__, default=None)
+        return index if index is not None and times_ms[index] > min_time_ms else None
 
 
 def has_slow_links(status: NodeStatus) -> bool:
