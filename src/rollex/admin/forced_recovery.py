@@ -1,6 +1,7 @@
 """The recoveries that can lose acknowledged data. See journal/survivor-recovery.md."""
 
 import asyncio
+import contextlib
 import dataclasses
 import secrets
 from collections import Counter
@@ -20,8 +21,8 @@ from rollex.admin.backup import (
     list_needed_blobs,
     read_check_payloads,
 )
-from rollex.admin.replica_copy import copy_newest_replica, copy_replica
-from rollex.cluster.clients import Clients
+from rollex.admin.replica_copy import CATCH_UP_POLL_INTERVAL_S, copy_newest_replica, copy_replica
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.cluster.files import has_entry
@@ -35,6 +36,7 @@ from rollex.exchange.state import State
 from rollex.exchange.survivors import end_incomplete_run, mark_lost_records, reconcile_survivor
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replica_protocol import NodeStatus
+from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import AbandonCells, RecordBackup
 from rollex.protocol.errors import ConfigError, RollexError
 from rollex.storage.atomic_files import lock_output_file
@@ -91,7 +93,7 @@ async def write_survivor_backup(
 async def _write_survivor_backup(
     config: Config, clients: Clients, path: Path, skipped_indexes: Sequence[int]
 ) -> SurvivorBackup:
-    statuses = await asyncio.gather(*(cell.ledger.get_node_statuses() for cell in clients.cells))
+    statuses = await asyncio.gather(*(wait_for_step_down(cell.ledger) for cell in clients.cells))
     copies, unstarted_indexes = await _copy_cells(config, clients, statuses, skipped_indexes)
     if not (survivors := [survivor for _, survivor in copies.values() if survivor]):
         raise RollexError("every cell has a leader, so there is nothing to recover")
@@ -206,6 +208,20 @@ def _record_own_backup(root: RootState) -> None:
     backup_id = secrets.randbits(63)
     for is_complete in (False, True):
         record_backup(root, RecordBackup(backup_id, kept_count, is_complete))
+
+
+async def wait_for_step_down(ledger: LedgerClient) -> list[NodeStatus | None]:
+    """Return the statuses once no node leads without a follower, as it does just after their loss.
+
+    A node that still leads after the timeout has followers that only this machine cannot reach.
+    """
+    nodes = await ledger.get_node_statuses()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(ADMIN_TIMEOUT_S):
+            while _has_leader(nodes) and not any(n and n.role == "follower" for n in nodes):
+                await asyncio.sleep(CATCH_UP_POLL_INTERVAL_S)
+                nodes = await ledger.get_node_statuses()
+    return nodes
 
 
 def _has_leader(nodes: list[NodeStatus | None]) -> bool:
