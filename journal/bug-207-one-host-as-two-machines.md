@@ -6,10 +6,12 @@
 
 **Cause.** Hosts were compared as text, and `ledger replace` compared only whole addresses. Nothing checked the marker directory.
 
-**Fix.** The ledger hosts of a cell, and its verifier hosts, are compared by a normal form (cluster/provisioning/host_names.py). A marker directory inside the data directory is refused. On any other disk, each boot uses its own subdirectory, so a reboot loses the markers as it does in memory.
+**Fix.** The ledger hosts of a cell, and its verifier hosts, are compared by a normal form (cluster/provisioning/host_names.py). A replica or store also resolves its peers' names at its start, and exits with 2 if one leads to an address of its own machine (cluster/colocation.py). A peer that is written as a loopback address is exempt, and one that does not resolve is ignored. A marker directory inside the data directory is refused. On any other disk, each boot uses its own subdirectory, so a reboot loses the markers as it does in memory.
 
-**Rejected.** Resolving names: they need not resolve on the operator's machine, and a wildcard would refuse sound ones. So two DNS names of one machine are still accepted. Checking at each load of the file would keep `ledger replace` from repairing such a cluster.
+**Rejected.** Resolving names in `init`: they need not resolve on the operator's machine, a wildcard would refuse sound ones, and DNS can change later. Comparing boot IDs between nodes: containers on one host share theirs, and it needs a new message. Checking at each load of the file would keep `ledger replace` from repairing such a cluster.
 
-**Cost.** A node with markers on a disk starts once as after a reboot.
+**Not detected.** Containers or virtual machines on one host, and a name that leads to the machine only through NAT or a proxy. Verifier hosts are compared by name alone.
 
-**Tests.** Those on two machines in tests/unit/cluster/test_provisioning.py, of which the one with two names is expected to fail, and test_marker_directory.py beside it.
+**Cost.** A cell that has run with two nodes on one machine waits after the upgrade, until `ledger replace` has moved one. A node with markers on a disk starts once as after a reboot.
+
+**Tests.** Those on two machines in tests/unit/cluster/test_provisioning.py, and test_colocation.py and test_marker_directory.py beside it. test_colocation.py replaces a test that expected the refusal from `init`.

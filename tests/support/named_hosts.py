@@ -7,11 +7,14 @@ import signal
 from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.local.supervisor import ROLLEX_COMMAND, Process, Supervisor
 from rollex.protocol.roles import LIMITED_ROLES
+from rollex.transport.addresses import MAX_PORT
 from tests.support.cluster import run_rollex, run_rollex_json
 from tests.support.scenario import poll_until
 
 LEDGER_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 FRONT_HOST = "127.0.0.5"
+# For the cells that share these machines.
+MAX_PORT_OFFSET = 1000
 
 
 class Fleet:
@@ -45,30 +48,37 @@ class Fleet:
     async def get_status(self):
         return await run_rollex_json("status", "--config", self.directory, exit_code=None)
 
-    async def wait_until_healthy(self, host, role):
+    async def wait_until_healthy(self, host, role, *flags):
         async def is_healthy():
-            result = await self.run_command("health", role, "--host", host, exit_code=None)
+            result = await self.run_command("health", role, "--host", host, *flags, exit_code=None)
             return result.returncode == 0
 
         await poll_until(is_healthy)
 
 
 @contextlib.asynccontextmanager
-async def open_fleet(tmp_path, prepare_directory=None):
+async def open_fleet(tmp_path, prepare_directory=None, cell_count=1):
     """Start the ledger nodes, after `prepare_directory` has changed what `rollex init` wrote."""
     with contextlib.closing(PortReservations()) as ports:
+
+        def reserve_port():
+            while (port := ports.reserve_port()) > MAX_PORT - MAX_PORT_OFFSET:
+                pass
+            return port
+
         values = {
-            f"ledger.{part}_addresses": [f"{host}:{ports.reserve_port()}" for host in LEDGER_HOSTS]
+            f"ledger.{part}_addresses": [f"{host}:{reserve_port()}" for host in LEDGER_HOSTS]
             for part in ("replica", "store")
         }
         for key in ("replica", "store", "verifier", "gateway"):
-            values[f"admin.{key}_port"] = ports.reserve_port()
-        values |= {"gateway.port": ports.reserve_port(), "gateway.process_count": 2}
+            values[f"admin.{key}_port"] = reserve_port()
+        values |= {"gateway.port": reserve_port(), "gateway.process_count": 2}
         values |= {"run.policy.name": "synthetic", "run.environment.name": "synthetic"}
         values |= {"run.min_batch_samples": 8, "run.max_batch_samples": 8}
         await run_rollex(
             "init",
             tmp_path / "fleet",
+            f"--cells={cell_count}",
             *(f"--ledger={host}" for host in LEDGER_HOSTS),
             *(f"--{role}={FRONT_HOST}" for role in LIMITED_ROLES),
             *(f"--set={key}={json.dumps(value)}" for key, value in values.items()),

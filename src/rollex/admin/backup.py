@@ -314,7 +314,7 @@ async def _copy_cell(config: Config, clients: Clients, cell_index: int) -> Repli
     if cell_index > 0:
         # This update marks the end of the backup in the cell's log, unless an earlier one has.
         await update_cell(clients, cell_index)
-    node_index = config.ledger.node_index if cell_index == config.cell_index else None
+    node_index = config.ledger.node_index if config.has_ledger_node(cell_index) else None
     return await copy_replica(ledger, load_cell_id(config.select_cell(cell_index)), node_index)
 
 

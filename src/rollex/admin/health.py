@@ -1,6 +1,7 @@
 """Ask a process's admin port whether the process can do its job."""
 
 import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 
 import aiohttp
@@ -15,8 +16,13 @@ from rollex.transport.addresses import format_address
 from rollex.transport.listeners import WILDCARD_HOSTS
 
 
-def list_admin_ports(config_path: Path, role: str) -> dict[str, int]:
-    """Return the admin port of each process of `role`, by process name."""
+def list_admin_ports(
+    config_path: Path, role: str, cell_indexes: Sequence[int] = (0,)
+) -> dict[str, int]:
+    """Return the admin port of each process of `role` in those cells, by process name.
+
+    In a directory of `rollex up`, it covers every cell.
+    """
     parts = ["replica", "store"] if role == "ledger" else [role]
     processes_directory = config_path.with_name(PROCESSES_DIRECTORY_NAME)
     if processes_directory.is_dir():
@@ -31,8 +37,16 @@ def list_admin_ports(config_path: Path, role: str) -> dict[str, int]:
     config = load_config(config_path)
     if role == "gateway":
         indexes = range(config.gateway.process_count)
-        return {f"gateway process {i}": config.get_gateway_admin_port(i) for i in indexes}
-    return {part: getattr(config.admin, f"{part}_port") for part in parts}
+        ports = {f"gateway process {i}": config.get_gateway_admin_port(i) for i in indexes}
+    else:
+        ports = {part: getattr(config.admin, f"{part}_port") for part in parts}
+    return {
+        f"{name} of cell {index}" if len(cell_indexes) > 1 else name: config.select_cell(
+            index
+        ).get_cell_port(port)
+        for index in cell_indexes
+        for name, port in ports.items()
+    }
 
 
 async def find_health_problem(config: Config, host: str | None, port: int) -> str | None:

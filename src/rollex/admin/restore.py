@@ -36,6 +36,10 @@ from rollex.storage.snapshot_files import CHUNK_BYTES
 _MIN_SKIPPED_EPOCHS = 2**32
 
 
+class _MissingCellError(ConfigError):
+    pass
+
+
 async def restore_node(
     config: Config, clients: Clients, path: Path, run_id: bytes | None = None
 ) -> list[State]:
@@ -48,20 +52,52 @@ async def restore_node(
             "restore cell 0 first, without --run-id, and then each other cell with the --run-id "
             "that this prints"
         )
+    await _check_cell_is_stopped(config, clients)
     directory = config.get_node_directory(config.get_node_index())
-    nodes = await clients.cells[config.cell_index].ledger.get_node_statuses()
-    if running := [node.node_index for node in nodes if node]:
-        raise RollexError(f"ledger nodes {running} are running; a restore needs all three stopped")
     Disk().create_directory(directory.parent)
     with lock_output_file(directory):
         return await _write_node_directory(config, directory, path, run_id)
 
 
+async def restore_machine(
+    configs: list[Config], clients: Clients, path: Path, run_id: bytes | None = None
+) -> dict[int, list[State]]:
+    """Restore the node of each of `configs`. Return the results of `restore_node` by cell index.
+
+    Of several cells, it leaves out those that the backup lacks or has abandoned.
+    """
+    if len(configs) > 1:
+        for config in configs:
+            await _check_cell_is_stopped(config, clients)
+            _check_is_absent(config.get_node_directory(config.get_node_index()))
+    results: dict[int, list[State]] = {}
+    for config in configs:
+        try:
+            states = await restore_node(config, clients, path, run_id)
+        except _MissingCellError:
+            if config is configs[-1] and not results:
+                raise
+            continue
+        results[config.cell_index] = states
+        run_id = run_id or states[0].cell.run_series.first_run_id
+    return results
+
+
+async def _check_cell_is_stopped(config: Config, clients: Clients) -> None:
+    nodes = await clients.cells[config.cell_index].ledger.get_node_statuses()
+    if running := [node.node_index for node in nodes if node]:
+        raise RollexError(f"ledger nodes {running} are running; a restore needs all three stopped")
+
+
+def _check_is_absent(directory: Path) -> None:
+    if has_entry(directory):
+        raise RollexError(f"{directory} exists; move it away to replace it with the backup")
+
+
 async def _write_node_directory(
     config: Config, directory: Path, path: Path, run_id: bytes | None
 ) -> list[State]:
-    if has_entry(directory):
-        raise RollexError(f"{directory} exists; move it away to replace it with the backup")
+    _check_is_absent(directory)
     partial_directory = directory.with_name(f"{directory.name}.partial")
     try:
         delete_tree(partial_directory)
@@ -92,7 +128,7 @@ def _restore_states(
     if cell_count > len(config.list_cells()):
         raise ConfigError(f"the backup has {cell_count} cells, more than this rollex.toml lists")
     if config.cell_index >= cell_count:
-        raise ConfigError(f"the backup lacks cell {config.cell_index}; start it with no data")
+        raise _MissingCellError(f"the backup lacks cell {config.cell_index}; start it with no data")
     # The ID ends with a checksum of the backup, so that cells cannot be restored from two.
     random_bytes = secrets.token_bytes(RESTORED_RUN_ID_PREFIX_BYTES) if run_id is None else run_id
     checked_run_id = compute_restored_run_id(random_bytes, encoded_states[0])
@@ -100,7 +136,9 @@ def _restore_states(
         raise ConfigError("--run-id is mistyped, or cell 0 was restored from another backup")
     state, *remote_states = (Exchange.decode_snapshot(data).state for data in encoded_states)
     if config.cell_index in state.root.abandoned_cell_indexes:
-        raise ConfigError(f"cell {config.cell_index} is abandoned in this backup; leave it stopped")
+        raise _MissingCellError(
+            f"cell {config.cell_index} is abandoned in this backup; leave it stopped"
+        )
     epoch = state.root.epoch + _MIN_SKIPPED_EPOCHS + secrets.randbelow(_MIN_SKIPPED_EPOCHS)
     # Another cell gets the root's epoch with its first update, and must not be ahead of it.
     begin_restored_run(state, checked_run_id, epoch if run_id is None else 0, remote_states)

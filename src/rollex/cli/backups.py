@@ -6,15 +6,17 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from rollex.cli.options import (
-    CellOption,
     ConfigOption,
     IndexOption,
+    OwnCellOption,
     call_cluster,
     call_cluster_until_signal,
+    load_cell_configs,
     load_command_config,
 )
 from rollex.cli.output import format_cell
 from rollex.protocol.limits import MAX_KEPT_BACKUP_COUNT
+from rollex.protocol.roles import Role
 
 if TYPE_CHECKING:
     from rollex.exchange.state import State
@@ -63,7 +65,7 @@ def create_backup(
 def restore_backup(
     file: Annotated[Path, typer.Argument(help="The output of `rollex backup create`.")],
     index: IndexOption = None,
-    cell_index: CellOption = None,
+    cell_index: OwnCellOption = None,
     run_id: Annotated[
         bytes | None,
         typer.Option(
@@ -72,22 +74,29 @@ def restore_backup(
     ] = None,
     config_path: ConfigOption = None,
 ) -> None:
-    """Return the cluster to a backup. Run it on one ledger node per cell, with all roles down."""
-    from rollex.admin.restore import restore_node
+    """Return the cluster to a backup. Run it on one ledger machine per cell, with all roles down.
 
-    flags = {"ledger.node_index": index, "cell_index": cell_index}
-    config = load_command_config(config_path, flags=flags)
-    states = call_cluster(config, lambda clients: restore_node(config, clients, file, run_id))
-    if config.cell_index > 0:
-        print(f"Restored cell {config.cell_index}.")
+    It restores every cell that has a node on this machine.
+    """
+    from rollex.admin.restore import restore_machine
+
+    flags = {"ledger.node_index": index}
+    configs = load_cell_configs(Role.LEDGER, cell_index, config_path, flags=flags)
+    results = call_cluster(
+        configs[0], lambda clients: restore_machine(configs, clients, file, run_id)
+    )
+    for restored_index in results.keys() - {0}:
+        print(f"Restored cell {restored_index}.")
+    if (states := results.get(0)) is None:
         return
     abandoned_indexes = states[0].root.abandoned_cell_indexes
     for abandoned_index in abandoned_indexes:
         print(f"Cell {abandoned_index} is abandoned in this backup. Leave it stopped.")
-    if (cell_count := len(states) - len(abandoned_indexes)) > 1:
+    if (cell_count := len(states) - len(abandoned_indexes)) > len(results):
         print(
-            f"This restores only cell 0 of {cell_count}. On one ledger node of each other cell, "
-            f"restore the same backup with --run-id={states[0].cell.run_series.first_run_id.hex()}"
+            f"This restores only cell {', '.join(map(str, results))} of {cell_count}. On one "
+            "ledger node of each other cell, restore the same backup with "
+            f"--run-id={states[0].cell.run_series.first_run_id.hex()}"
         )
     print(
         f"Restored {describe_states(states)}. Start all three ledger nodes, then the other roles."

@@ -34,7 +34,8 @@ def abandon_cells(
     )
     print(
         f"Cell {names} is abandoned. Stop what still runs of it; its machines then enroll in the "
-        "other cells. Keep its entry in rollex.toml."
+        "other cells. Keep its entry in rollex.toml. On a host that also serves other cells, "
+        "delete it from each cell_indexes, and restart that role."
     )
     if dropped_count is not None:
         print(f"{dropped_count} sealed samples are dropped. Start the learner again.")

@@ -10,6 +10,7 @@ import typer
 if TYPE_CHECKING:
     from rollex.cluster.clients import Clients
     from rollex.cluster.config.schema import Config
+    from rollex.protocol.roles import Role
 
 T = TypeVar("T")
 
@@ -35,6 +36,9 @@ IndexOption = Annotated[
 ]
 CellOption = Annotated[
     int | None, typer.Option("--cell", min=0, help="The cell's index, if the cluster has several.")
+]
+OwnCellOption = Annotated[
+    int | None, typer.Option("--cell", min=0, help="Only this one of the machine's cells.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
 ModelOption = Annotated[
@@ -89,6 +93,44 @@ def choose_cell(config: "Config", cell_index: int | None) -> int:
     if cell_index is None or cell_index > len(config.cells):
         raise typer.BadParameter(f"pass a cell from 0 to {len(config.cells)}", param_hint="--cell")
     return cell_index
+
+
+def load_cell_configs(
+    role: "Role",
+    cell_index: int | None,
+    path: Path | None,
+    assignments: list[str] | None = None,
+    flags: dict[str, Any] | None = None,
+) -> "list[Config]":
+    """Return one for each cell in which this machine has `role`, or only for `cell_index`."""
+    from rollex.protocol.errors import ConfigError
+
+    flags = {**(flags or {}), "cell_index": cell_index}
+    config = load_command_config(path, assignments, flags)
+    own_indexes = indexes = config.list_cell_indexes(role)
+    if "cell_index" in collect_overrides(assignments, flags):
+        indexes = [index for index in own_indexes if index == config.cell_index]
+    if not indexes:
+        raise ConfigError(
+            f"this machine runs no {role} of cell {config.cell_index}: {role}.cell_indexes is "
+            f"{own_indexes}"
+        )
+    return list(map(config.select_cell, indexes))
+
+
+def load_cell_config(
+    role: "Role",
+    cell_index: int | None,
+    path: Path | None,
+    assignments: list[str] | None = None,
+    flags: dict[str, Any] | None = None,
+) -> "Config":
+    """Like `load_cell_configs`, for a command that acts on one cell."""
+    configs = load_cell_configs(role, cell_index, path, assignments, flags)
+    if len(configs) > 1:
+        indexes = [config.cell_index for config in configs]
+        raise typer.BadParameter(f"pass one of this machine's cells {indexes}", param_hint="--cell")
+    return configs[0]
 
 
 def call_cluster(config: "Config", call: Callable[["Clients"], Awaitable[T]]) -> T:

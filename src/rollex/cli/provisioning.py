@@ -1,7 +1,8 @@
 """The commands that write configuration and credentials."""
 
 import shlex
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -53,7 +54,9 @@ def _build_host_option(help_text: str) -> object:
 
 def init_cluster(
     directory: Annotated[Path, typer.Argument(help="A new directory.")] = DEFAULT_DIRECTORY,
-    ledger: Annotated[list[str] | None, _build_host_option("Give three per cell.")] = None,
+    ledger: Annotated[
+        list[str] | None, _build_host_option("Give three per cell, or for all.")
+    ] = None,
     gateway: Annotated[list[str] | None, _build_host_option("Give one or more.")] = None,
     verifier: Annotated[list[str] | None, _build_host_option("Give any number.")] = None,
     learner: Annotated[list[str] | None, _build_host_option("Where the learner runs.")] = None,
@@ -63,7 +66,8 @@ def init_cluster(
         typer.Option(
             min=1,
             max=MAX_CELL_COUNT,
-            help="Divide the ledger, gateway and verifier hosts, in order, into this many cells.",
+            help="With three ledger hosts, every host serves all cells. With more, the ledger, "
+            "gateway and verifier hosts are divided among the cells, in order.",
         ),
     ] = 1,
     has_standbys: _StandbysOption = True,
@@ -95,6 +99,7 @@ def init_cluster(
     )
     print(f"Wrote {directory}. Keep it private: it has every key of the cluster.")
     _print_new_hosts(directory / CONFIG_FILE_NAME, topology.get_roles_by_host())
+    _print_shared_cells(directory / CONFIG_FILE_NAME, range(cells))
 
 
 def add_cell(
@@ -109,7 +114,10 @@ def add_cell(
     certificate_directory: CertificatesOption = None,
     config_path: ConfigOption = None,
 ) -> None:
-    """Write the directories of one more cell, which can join while the run continues."""
+    """Write the directories of one more cell, which can join while the run continues.
+
+    Its hosts may serve other cells already.
+    """
     from rollex.cluster.provisioning import directories as provisioning
     from rollex.protocol.roles import Role
 
@@ -127,12 +135,19 @@ def add_cell(
         no_standbys=not has_standbys,
         certificates=certificate_directory,
     ) as change:
-        index = provisioning.add_cell(
-            path, topology, gateway_url or [], certificate_directory, is_resumed=change.is_resumed
+        if not change.has_replaced_config(path):
+            provisioning.add_cell(path, topology, gateway_url or [], certificate_directory)
+        index = len(load_command_config(path).cells)
+        standby_hosts = provisioning.add_standby_voters(path, index) if has_standbys else []
+        roles_by_host = topology.get_roles_by_host()
+        roles_by_host |= {host: [] for host in standby_hosts if host not in roles_by_host}
+        _print_new_hosts(path, roles_by_host)
+    if load_command_config(path).cells[-1].port_offset:
+        _print_shared_cells(path, [index])
+        print(
+            "Restart the roles that already run on those hosts. Restart one ledger machine at a "
+            "time, and wait until `rollex health ledger --cell INDEX` passes for its other cells."
         )
-        if has_standbys:
-            provisioning.add_standby_voters(path, index)
-        _print_new_hosts(path, topology.get_roles_by_host())
     print(
         "Start their roles. Then copy every other host's rollex.toml as well, and restart the "
         f"learner and the dashboard. From then on, cell {index} gets new accounts."
@@ -158,7 +173,8 @@ def add_host(
     """Write the directory of one more host, or give a host more roles and a new certificate.
 
     A new host with no role flag may run a verifier, the learner and the dashboard.
-    Without --cell, a new gateway or verifier serves cell 0.
+    --cell adds a cell to its gateway or verifier. Without it, a new one serves the host's cells,
+    or cell 0.
     """
     from rollex.cluster.provisioning.directories import write_host_directory
     from rollex.protocol.roles import Role
@@ -237,12 +253,19 @@ def replace_ledger_node(
     certificate_directory: CertificatesOption = None,
     config_path: ConfigOption = None,
 ) -> None:
-    """Assign a ledger node to a new machine, which then copies its data from the other two."""
+    """Assign a ledger node to a new machine, which then copies its data from the other two.
+
+    If one machine has that node of every cell, all of them move, unless --cell names one.
+    """
     from rollex.cluster.provisioning.directories import list_host_directories, replace_ledger_host
+    from rollex.cluster.provisioning.host_cells import list_ledger_hosts
     from rollex.cluster.provisioning.voters import list_voters
 
     path, words = locate_config(config_path), ["ledger", "replace", str(index), host]
-    cell_index = choose_cell(load_command_config(path), cell_index)
+    config = load_command_config(path)
+    previous_hosts = [list_ledger_hosts(cell)[index] for cell in config.list_cells()]
+    if cell_index is not None or len(set(previous_hosts)) > 1:
+        cell_index = choose_cell(config, cell_index)
     with _change_fleet(path, words, cell=cell_index, certificates=certificate_directory) as change:
         previous_cells = load_command_config(path).list_cells()
         directory = replace_ledger_host(path, index, host, certificate_directory, cell_index)
@@ -253,6 +276,17 @@ def replace_ledger_node(
         print("Start `rollex verifier` there as well.")
     for removed_host in change.list_initial_voter_hosts() - voter_hosts:
         print(f"Run `rollex verifier retire {removed_host}`, which was a standby verifier.")
+    previous_host = previous_hosts[cell_index or 0]
+    if previous_host != host and any(previous_host in list_ledger_hosts(cell) for cell in cells):
+        print(
+            f"{previous_host} keeps its nodes of other cells. Before you start the new node, copy "
+            "that host's directory and restart its roles, which stops the old node."
+        )
+        if host in voter_hosts:
+            print(
+                f"If it was a standby of this cell, run `rollex verifier retire {previous_host} "
+                f"--cell {cell_index}`."
+            )
     if change.is_resumed or cells != previous_cells:
         print(
             f"The node's address has changed. Copy every other host's rollex.toml from "
@@ -291,6 +325,24 @@ def _print_new_hosts(config_path: Path, roles_by_host: Mapping[str, Sequence[str
     _print_hosts(roles_by_directory)
     if any(_STANDBY_ROLE_NAME in roles for roles in roles_by_directory.values()):
         print("Start `rollex verifier` on the standbys too: a ban needs two hosts.")
+
+
+def _print_shared_cells(config_path: Path, cell_indexes: Iterable[int]) -> None:
+    from rollex.cluster.provisioning.host_cells import list_ledger_hosts
+
+    config = load_command_config(config_path)
+    for index in cell_indexes:
+        if offset := config.list_cells()[index].port_offset:
+            print(
+                f"Cell {index} shares hosts, so its ports are {offset} higher: volunteers must "
+                f"reach its gateways' port {config.gateway.port + offset}."
+            )
+    node_counts = Counter(host for cell in config.list_cells() for host in list_ledger_hosts(cell))
+    if (node_count := max(node_counts.values())) > 1:
+        print(
+            f"{node_count} ledger nodes share a machine. Its disk must hold {node_count} times "
+            "run.retention.disk_limit_mb."
+        )
 
 
 def _print_hosts(

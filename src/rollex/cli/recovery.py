@@ -13,10 +13,12 @@ from rollex.cli.options import (
     call_cluster,
     call_cluster_until_signal,
     choose_cell,
+    load_cell_config,
     load_command_config,
 )
 from rollex.cli.output import format_cell
 from rollex.cli.status import print_nodes
+from rollex.protocol.roles import Role
 
 if TYPE_CHECKING:
     from rollex.admin.forced_recovery import SurvivorBackup
@@ -72,13 +74,14 @@ def recover_ledger(
         )
     if skipped_indexes and not from_survivor:
         raise typer.BadParameter("it applies only to --from-survivor", param_hint="--skip-cell")
-    flags = {"ledger.node_index": index, "cell_index": cell_index} if discard_entries else {}
-    config = load_command_config(config_path, flags=flags)
+    config = load_command_config(config_path)
     if trust_disk:
         _trust_disks(config, choose_cell(config, cell_index))
     elif starts_empty:
         _start_empty(config, choose_cell(config, cell_index))
     elif discard_entries:
+        flags = {"ledger.node_index": index}
+        config = load_cell_config(Role.LEDGER, cell_index, config_path, flags=flags)
         path = call_cluster(config, lambda clients: discard_log(config, clients))
         print(f"Moved this node's log to {path}. Start the node; it copies its peers' log.")
     else:
@@ -91,7 +94,7 @@ def recover_ledger(
             f"\nWrote {output}: {describe_states(backup.states)}. No node has changed. To accept "
             "these losses, or to use your last backup if it is newer:\n"
             "  1. Stop every role on every machine.\n"
-            "  2. Move the directory ledger-INDEX away on every ledger machine.\n"
+            "  2. Move each directory ledger-INDEX away on every ledger machine.\n"
             f"  3. On one ledger machine of cell 0, run `rollex backup restore {output}`."
         )
 

@@ -1,69 +1,88 @@
 """The commands that run one of the operator's roles in the foreground."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from rollex.cli.options import (
     ConfigOption,
     IndexOption,
+    OwnCellOption,
     SetOption,
+    load_cell_config,
+    load_cell_configs,
     load_command_config,
     locate_config,
 )
+from rollex.protocol.roles import Role
+
+if TYPE_CHECKING:
+    from rollex.cluster.config.schema import Config
 
 
 def run_ledger(
     context: typer.Context,
     config_path: ConfigOption = None,
     index: IndexOption = None,
+    cell_index: OwnCellOption = None,
     assignments: SetOption = None,
 ) -> None:
-    """Run a ledger node: a replica and its blob store, as two supervised processes."""
+    """Run a ledger node of each of this machine's cells: a supervised replica and blob store."""
     if _has_subcommand(context):
         return
-    config = load_command_config(config_path, assignments, {"ledger.node_index": index})
-    index_flag = f"--index={config.get_node_index()}"
+    flags = {"ledger.node_index": index}
+    configs = load_cell_configs(Role.LEDGER, cell_index, config_path, assignments, flags)
+    index_flag = f"--index={configs[0].get_node_index()}"
     arguments = {part: ["ledger", part, index_flag] for part in ("replica", "store")}
-    _supervise_role("ledger", arguments, config_path, assignments)
+    _supervise_role(Role.LEDGER, configs, arguments, config_path, assignments)
 
 
 def run_replica(
-    config_path: ConfigOption = None, index: IndexOption = None, assignments: SetOption = None
+    config_path: ConfigOption = None,
+    index: IndexOption = None,
+    cell_index: OwnCellOption = None,
+    assignments: SetOption = None,
 ) -> None:
     """Run only the node's Raft replica."""
     from rollex.cluster.roles import run_replica_process
 
-    run_replica_process(load_command_config(config_path, assignments, {"ledger.node_index": index}))
+    run_replica_process(_load_node_config(config_path, index, cell_index, assignments))
 
 
 def run_store(
-    config_path: ConfigOption = None, index: IndexOption = None, assignments: SetOption = None
+    config_path: ConfigOption = None,
+    index: IndexOption = None,
+    cell_index: OwnCellOption = None,
+    assignments: SetOption = None,
 ) -> None:
     """Run only the node's blob store."""
     from rollex.cluster.roles import run_store_process
 
-    run_store_process(load_command_config(config_path, assignments, {"ledger.node_index": index}))
+    run_store_process(_load_node_config(config_path, index, cell_index, assignments))
 
 
 def run_gateway(
     config_path: ConfigOption = None,
     processes: Annotated[
-        int | None, typer.Option(help="Processes on the one port. Default: gateway.process_count.")
+        int | None,
+        typer.Option(help="Processes on each cell's port. Default: gateway.process_count."),
     ] = None,
     process_index: Annotated[
-        int | None, typer.Option(min=0, help="Run only this one of the processes.")
+        int | None, typer.Option(min=0, help="Run only this one of a cell's processes.")
     ] = None,
+    cell_index: OwnCellOption = None,
     assignments: SetOption = None,
 ) -> None:
-    """Run a gateway, which serves volunteers."""
+    """Run a gateway, which serves volunteers, for each of this machine's cells."""
     from rollex.cluster.roles import run_gateway_process
 
-    config = load_command_config(config_path, assignments, {"gateway.process_count": processes})
-    process_count = config.gateway.process_count
-    if process_index is not None or process_count == 1:
-        run_gateway_process(config, process_index or 0)
+    flags = {"gateway.process_count": processes}
+    configs = load_cell_configs(Role.GATEWAY, cell_index, config_path, assignments, flags)
+    process_count = configs[0].gateway.process_count
+    indexes = range(process_count) if process_index is None else [process_index]
+    if len(configs) == len(indexes) == 1:
+        run_gateway_process(configs[0], indexes[0])
         return
     arguments = {
         f"gateway process {index}": [
@@ -71,9 +90,9 @@ def run_gateway(
             f"--processes={process_count}",
             f"--process-index={index}",
         ]
-        for index in range(process_count)
+        for index in indexes
     }
-    _supervise_role("gateway", arguments, config_path, assignments)
+    _supervise_role(Role.GATEWAY, configs, arguments, config_path, assignments)
 
 
 def run_verifier(
@@ -88,6 +107,7 @@ def run_verifier(
     audit_processes: Annotated[
         int | None, typer.Option(help="Processes only for audits; 0 runs none on this host.")
     ] = None,
+    cell_index: OwnCellOption = None,
     assignments: SetOption = None,
 ) -> None:
     """Run a verifier, which rescores every sample and re-executes a secret selection."""
@@ -100,7 +120,13 @@ def run_verifier(
         "verifier.rescore_process_count": rescore_processes,
         "verifier.audit_process_count": audit_processes,
     }
-    run_verifier_process(load_command_config(config_path, assignments, flags))
+    configs = load_cell_configs(Role.VERIFIER, cell_index, config_path, assignments, flags)
+    if len(configs) == 1:
+        run_verifier_process(configs[0])
+        return
+    settings = [f"--set={key}={value}" for key, value in flags.items() if value is not None]
+    arguments = {"verifier": ["verifier", *settings]}
+    _supervise_role(Role.VERIFIER, configs, arguments, config_path, assignments)
 
 
 def run_learner(
@@ -133,19 +159,41 @@ def _has_subcommand(context: typer.Context) -> bool:
     return True
 
 
+def _load_node_config(
+    config_path: Path | None,
+    index: int | None,
+    cell_index: int | None,
+    assignments: list[str] | None,
+) -> "Config":
+    from rollex.cluster.colocation import check_peers_are_remote
+
+    flags = {"ledger.node_index": index}
+    config = load_cell_config(Role.LEDGER, cell_index, config_path, assignments, flags)
+    check_peers_are_remote(config)
+    return config
+
+
 def _supervise_role(
-    role: str,
+    role: Role,
+    configs: "list[Config]",
     arguments_by_name: dict[str, list[str]],
     config_path: Path | None,
     assignments: list[str] | None,
 ) -> None:
+    """Run the same processes for the cell of each of `configs`."""
     from rollex.cluster.local.supervisor import ROLLEX_COMMAND, supervise_commands
     from rollex.cluster.logs import configure_logging
     from rollex.runtime import run_event_loop, run_until_signal
 
-    configure_logging(load_command_config(config_path, assignments).log, role)
+    configure_logging(configs[0].log, role)
     flags = [f"--config={locate_config(config_path)}", *(f"--set={a}" for a in assignments or [])]
-    commands = {
-        name: [*ROLLEX_COMMAND, *arguments, *flags] for name, arguments in arguments_by_name.items()
-    }
-    raise typer.Exit(run_event_loop(run_until_signal(supervise_commands(commands))) or 0)
+    groups = []
+    for config in configs:
+        suffix = f" of cell {config.cell_index}" if len(configs) > 1 else ""
+        groups.append(
+            {
+                name + suffix: [*ROLLEX_COMMAND, *arguments, f"--cell={config.cell_index}", *flags]
+                for name, arguments in arguments_by_name.items()
+            }
+        )
+    raise typer.Exit(run_event_loop(run_until_signal(supervise_commands(groups))) or 0)

@@ -1,6 +1,7 @@
 """The commands that report on a running cluster."""
 
 from enum import StrEnum
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -8,12 +9,16 @@ import typer
 from rollex.cli.options import (
     ConfigOption,
     JsonOption,
+    OwnCellOption,
     call_cluster,
+    choose_cell,
+    load_cell_configs,
     load_command_config,
     locate_config,
 )
 from rollex.cli.output import print_fields, print_json, print_table
 from rollex.cli.task_changes import describe_task
+from rollex.protocol.roles import Role
 
 if TYPE_CHECKING:
     from rollex.admin.status import CellStatus, ClusterStatus
@@ -58,7 +63,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
                 "weight shortfall": f"{status.weight_shortfall_mbit_s:,.0f} Mbit/s",
                 **_describe_voting(status),
                 **_describe_run(status.run),
-                "on disk": _describe_disk_use(status),
+                "on disk": _describe_disk_use(config, status),
             }
         )
     if not status.has_quorum:
@@ -70,6 +75,7 @@ def check_health(
     host: Annotated[
         str | None, typer.Option(help="The machine that runs the role. Default: this one.")
     ] = None,
+    cell_index: OwnCellOption = None,
     config_path: ConfigOption = None,
 ) -> None:
     """Ask each process of a role whether it can do its job, and say why training has stopped.
@@ -88,7 +94,12 @@ def check_health(
     from rollex.runtime import run_event_loop
 
     config = load_command_config(config_path)
-    ports = list_admin_ports(locate_config(config_path), role) if role else {}
+    ports = {}
+    if role is not None:
+        cell_indexes = _list_checked_cells(config_path, Role(role), host, cell_index)
+        ports = list_admin_ports(locate_config(config_path), role, cell_indexes)
+    elif cell_index is not None:
+        raise typer.BadParameter("it needs a role", param_hint="--cell")
     problems = {
         name: run_event_loop(find_health_problem(config, host, port))
         for name, port in ports.items()
@@ -133,6 +144,27 @@ def print_nodes(config: "Config", cell: "CellStatus") -> None:
             reason = node.describe_waiting_reason() or ("cell 0" if node.is_root_silent else "")
             rows.append((index, address, node.role, node.term, node.applied_index, reason))
     print_table(["NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "WAITING FOR"], rows)
+
+
+def _list_checked_cells(
+    config_path: Path | None, role: Role, host: str | None, cell_index: int | None
+) -> list[int]:
+    """Another machine's cells come from its directory in the operator's, or from the addresses."""
+    from rollex.cluster.config.schema import CELL_ROLES
+    from rollex.cluster.provisioning.directories import list_host_directories
+    from rollex.cluster.provisioning.host_cells import list_addressed_cells
+
+    config = load_command_config(config_path)
+    if role not in CELL_ROLES:
+        return [0]
+    if host is not None:
+        if cell_index is not None:
+            return [choose_cell(config, cell_index)]
+        directories = list_host_directories(locate_config(config_path))
+        if directory := next((each for each in directories if each.name == host), None):
+            return load_command_config(directory).list_cell_indexes(role) or [0]
+        return list_addressed_cells(config, role, host) or config.list_cell_indexes(role) or [0]
+    return [each.cell_index for each in load_cell_configs(role, cell_index, config_path)]
 
 
 def _summarize_cell(status: "Status | None") -> str:
@@ -222,9 +254,21 @@ def _describe_groups(status: "Status") -> str | None:
     )
 
 
-def _describe_disk_use(status: "ClusterStatus") -> str | None:
-    sizes = [n.store_bytes + n.log_bytes + n.snapshot_bytes for n in status.nodes if n is not None]
-    return f"{max(sizes) / 1e6:.1f} MB on the fullest ledger node" if sizes else None
+def _describe_disk_use(config: "Config", status: "ClusterStatus") -> str | None:
+    from rollex.cluster.provisioning.host_cells import list_ledger_hosts
+
+    sizes_by_host: dict[str, list[int]] = {}
+    for cell_config, cell in zip(config.list_cells(), status.cells, strict=False):
+        for host, node in zip(list_ledger_hosts(cell_config), cell.nodes, strict=False):
+            if node is not None:
+                size = node.store_bytes + node.log_bytes + node.snapshot_bytes
+                sizes_by_host.setdefault(host, []).append(size)
+    if not sizes_by_host:
+        return None
+    text = f"{max(map(max, sizes_by_host.values())) / 1e6:.1f} MB on the fullest ledger node"
+    if any(cell.port_offset for cell in config.cells):
+        text += f", {max(map(sum, sizes_by_host.values())) / 1e6:.1f} MB on the fullest machine"
+    return text
 
 
 def _describe_storage(status: "Status") -> str:

@@ -51,20 +51,25 @@ def retire_voter(
         for index in range(len(config.list_cells()))
         if cell_index in (None, index) and host in [v.host for v in list_voters(directories, index)]
     ]
-    cell_index = next(iter(own_cell_indexes), cell_index)
     command = f"rollex verifier retire {host}"
+    if cell_index is not None:
+        command += f" --cell={cell_index}"
     has_directory = bool(own_cell_indexes) or (
         bool(directories) and find_unfinished_command(path) == command
     )
     retirement = RetireVoter(host, is_provisioned=bool(own_cell_indexes))
-    if not (_submit_command(config, retirement, cell_index) or has_directory):
+    indexes: list[int | None] = [*own_cell_indexes] or [cell_index]
+    results = [_submit_command(config, retirement, index) for index in indexes]
+    if not (any(results) or has_directory):
         raise _create_unknown_host_error(host)
     print(f"Verifier host {host} is retired. Stop its verifier.")
     if has_directory:
         with change_fleet(path, command):
-            directory = remove_verifier_role(path, host)
+            directory = remove_verifier_role(path, host, cell_index)
         if directory:
             print(f"Copy {directory} to /etc/rollex on {host}, deleting the files that it lacks.")
+            if any(list_voters([directory], index) for index in range(len(config.list_cells()))):
+                print("Then start its verifier again, for its other cells.")
         print("Its secret can read samples and references until you rotate the credentials.")
 
 

@@ -97,7 +97,7 @@ def create_witness(config: Config, role: Role | None = None) -> Witness:
         config.data_directory / f"witness-{load_cell_id(config).hex()}.bin",
         config.get_own_cell().replica_addresses,
         load_security(config, role),
-        shares_ledger_disk=config.ledger.node_index is not None,
+        shares_ledger_disk=config.has_ledger_node(config.cell_index),
     )
 
 
@@ -110,8 +110,10 @@ def run_role(
     collector: GarbageCollector | None = None,
     log_name: str | None = None,
 ) -> None:
-    """Run `serve` with logging, clients of the ledger and an admin port."""
+    """Run `serve` with logging, clients of the ledger and `admin_port` plus the cell's offset."""
     cell_index = 0 if role in (Role.LEARNER, Role.DASHBOARD) else config.cell_index
+    cell_config = config.select_cell(cell_index)
+    admin_port = cell_config.get_cell_port(admin_port)
 
     async def serve_with_admin_port() -> None:
         (collector or GarbageCollector()).start_timer()
@@ -121,11 +123,11 @@ def run_role(
             contextlib.AsyncExitStack() as stack,
         ):
             if role in WITNESS_ROLES:
-                witness = create_witness(config.select_cell(cell_index), role)
+                witness = create_witness(cell_config, role)
                 await stack.enter_async_context(witness.run_in_background())
             await serve(clients)
 
-    configure_logging(config.log, log_name or role)
+    configure_logging(config.log, _add_cell_suffix(cell_config, log_name or role))
     reduce_garbage_collection()
     run_event_loop(run_until_signal(serve_with_admin_port()))
 
@@ -236,11 +238,12 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     from rollex.huge_pages import HeapCollapser
     from rollex.weights.swarm.pacing import BYTES_PER_MBIT
 
-    gateway = config.gateway
-    # Each process paces itself, so each gets an equal share of every egress limit.
-    bytes_per_mbit = BYTES_PER_MBIT / gateway.process_count
+    gateway, port = config.gateway, config.get_cell_port(config.gateway.port)
+    # Each process of each cell paces itself, so each gets an equal share of every egress limit.
+    cell_count = len(config.list_cell_indexes(Role.GATEWAY))
+    bytes_per_mbit = BYTES_PER_MBIT / (gateway.process_count * cell_count)
     egress_mbit_s = gateway.weight_egress_mbit_s
-    socket_name = f"rollex-weights-{config.listen_host[:64]}-{gateway.port}"
+    socket_name = f"rollex-weights-{config.listen_host[:64]}-{port}"
     weight_options = WeightServiceOptions(
         egress_bytes_per_s=None if egress_mbit_s is None else egress_mbit_s * bytes_per_mbit,
         relays=tuple(Relay(r.url, r.egress_mbit_s * bytes_per_mbit) for r in gateway.relays),
@@ -250,7 +253,7 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     )
     options = GatewayOptions(
         host=config.listen_host,
-        port=gateway.port,
+        port=port,
         ssl_context=load_public_context(config),
         process_count=gateway.process_count,
         gateway_urls=config.get_own_cell().gateway_urls,
@@ -285,7 +288,8 @@ def build_verifier_options(config: Config, cache_directory: Path | None) -> "Ver
         voter.required_hosts,
         voter.is_standby,
         config.verifier.tests_scoring_cases,
-        config.verifier.max_memory_mb is not None,
+        config.verifier.max_memory_mb is not None
+        or len(config.list_cell_indexes(Role.VERIFIER)) > 1,
     )
 
 
@@ -293,8 +297,9 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
     from rollex.execution.pool import PoolOptions
     from rollex.verifier.pools import PoolSizes, Runners, start_runners
     from rollex.verifier.service import run_verifier
+    from rollex.weights.cache.memory import read_memory_limit
 
-    directory = config.data_directory / "verifier"
+    directory = config.data_directory / _add_cell_suffix(config, "verifier")
     # Its own cell's stores have the payloads, and those of cell 0 the weights.
     probes = {
         index: create_store_probe(config.select_cell(index), Role.VERIFIER)
@@ -303,13 +308,19 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
     options = build_verifier_options(config, directory / "weights")
     core_count = count_usable_cores() // (_CORES_PER_STANDBY_SLOT if options.is_standby else 1)
     verifier = config.verifier
-    core_count = verifier.core_count or max(1, core_count)
+    # The machine's cores and memory are divided among the verifiers of its cells.
+    cell_count = len(config.list_cell_indexes(Role.VERIFIER))
+    core_count = max(1, (verifier.core_count or core_count) // cell_count)
+    memory_bytes = verifier.max_memory_mb and verifier.max_memory_mb * 10**6
+    if cell_count > 1:
+        memory_bytes = (memory_bytes or read_memory_limit() * 3 // 4) // cell_count
+    gpu_memory_mb = verifier.max_gpu_memory_mb
     sizes = PoolSizes(core_count, verifier.rescore_process_count, verifier.audit_process_count)
     pool_options = PoolOptions(
         slot_count=verifier.process_count or core_count,
         device=verifier.device,
-        max_memory_bytes=verifier.max_memory_mb and verifier.max_memory_mb * 10**6,
-        max_gpu_memory_bytes=verifier.max_gpu_memory_mb and verifier.max_gpu_memory_mb * 10**6,
+        max_memory_bytes=memory_bytes,
+        max_gpu_memory_bytes=gpu_memory_mb and gpu_memory_mb * 10**6 // cell_count,
     )
 
     async def start_processes(run: RunDescription) -> Runners:
@@ -358,6 +369,11 @@ def run_learner_process(config: Config) -> None:
             await client.close()
 
     run_role(config, Role.LEARNER, config.admin.learner_port, serve)
+
+
+def _add_cell_suffix(config: Config, name: str) -> str:
+    """At most one cell of a machine has no port offset, so the results differ on a machine."""
+    return f"{name}-cell-{config.cell_index}" if config.get_own_cell().port_offset else name
 
 
 def _get_listen_address(config: Config, own_address: str) -> str:

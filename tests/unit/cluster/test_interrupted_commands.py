@@ -29,6 +29,7 @@ from tests.unit.cluster.test_rotation import DOCUMENT, build_invite
 
 HOSTS = {"ledger": ["a", "b", "c"], "gateway": ["c"], "verifier": ["v"], "learner": ["v"]}
 NEW_CELL = {"ledger": ["d", "e", "f"], "gateway": ["f"], "verifier": ["f"]}
+SHARED_CELL = {"ledger": ["a", "b", "c"], "gateway": ["c"], "verifier": ["v"]}
 ROOT_STEPS = [commands.prepare_root, commands.rotate_credentials, commands.retire_credentials]
 
 
@@ -117,14 +118,22 @@ def test_init(tmp_path, hosts):
         partial(commands.add_host, "new"),
         partial(commands.add_host, "c", is_learner=True, is_verifier=True),
         partial(commands.add_cell, **NEW_CELL),
+        partial(commands.add_cell, **SHARED_CELL),
         partial(commands.replace_ledger_node, 0, "new"),
         partial(voter_commands.retire_voter, "a"),
     ],
-    ids=["new host", "new roles", "cell add", "ledger replace", "verifier retire"],
+    ids=["new host", "new roles", "cell add", "shared cell", "ledger replace", "verifier retire"],
 )
 def test_change_of_hosts(template, command):
     with mock.patch.object(voter_commands, "_submit_command", return_value=[]):
         check_every_fault(template, lambda directory: command(config_path=directory))
+
+
+@pytest.mark.parametrize("cell_index", [None, 1])
+def test_replacement_of_a_machine_with_several_cells(template, cell_index):
+    commands.add_cell(**SHARED_CELL, config_path=template)
+    command = partial(commands.replace_ledger_node, 0, "new", cell_index)
+    check_every_fault(template, lambda directory: command(config_path=directory))
 
 
 @pytest.mark.parametrize(

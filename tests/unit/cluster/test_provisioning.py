@@ -1,7 +1,6 @@
 import contextlib
 import itertools
 import shutil
-import socket
 import ssl
 import stat
 
@@ -31,7 +30,6 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import Role
 from tests.support.cluster import run_rollex
-from tests.support.known_issues import mark_known_issue
 
 HOSTS = {Role.LEDGER: ["a", "b", "10.0.0.3"], Role.GATEWAY: ["front"], Role.LEARNER: ["trainer"]}
 COMMON_FILES = {"cluster-id", "admin-token", "ca-certificate.pem"}
@@ -158,8 +156,8 @@ async def test_every_provisioning_command_keeps_each_host_in_its_cell(tmp_path):
 
     files = read_files(tmp_path)
     for arguments, message in [
-        (["cell", "add", *list_cell_flags("d"), "--verifier=a-front"], "serves cell 0"),
-        (["cell", "add", *list_cell_flags("c")], "listed twice"),
+        (["host", "add", "a-front", "--verifier", "--cell=1"], "use the same ports"),
+        (["ledger", "replace", "0", "c0", "--cell=0"], "listed twice"),
         (["ledger", "replace", "0", "other"], "--cell"),
         (["host", "add", "other", "--cell=3"], "the last cell is 2"),
     ]:
@@ -168,11 +166,17 @@ async def test_every_provisioning_command_keeps_each_host_in_its_cell(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("gateways", "message"), [(["front"], "a multiple of 2"), (["f", "a"], "more than one cell")]
+    ("ledger_hosts", "gateways", "message"),
+    [
+        ("abcdef", "g", "a multiple of 2"),
+        ("abcd", "gh", "3 for each of 2"),
+        ("abcdde", "gh", "same node index"),
+        ("abcbca", "gh", "same node index"),
+    ],
 )
-def test_hosts_that_do_not_divide_into_cells_are_refused(gateways, message):
+def test_hosts_that_do_not_divide_into_cells_are_refused(ledger_hosts, gateways, message):
     with pytest.raises(ConfigError, match=message):
-        Topology({Role.LEDGER: list("abcdef"), Role.GATEWAY: gateways}, cell_count=2)
+        Topology({Role.LEDGER: list(ledger_hosts), Role.GATEWAY: list(gateways)}, cell_count=2)
 
 
 def test_a_damaged_secret_is_named(tmp_path):
@@ -334,16 +338,3 @@ def test_relay_without_tls_must_be_allowed(tmp_path):
     with pytest.raises(ConfigError, match="in clear"):
         create_local_cluster(tmp_path, {"gateway.relays": [relay]})
     create_local_cluster(tmp_path, {"gateway.relays": [relay | {"allow_plain_http": True}]})
-
-
-@mark_known_issue("host names are compared, but not resolved")
-def test_two_names_of_one_address_are_not_two_machines(tmp_path, monkeypatch):
-    def resolve_host(host, port, *_arguments, **_options):
-        address = "192.0.2.2" if host == "b" else "192.0.2.1"
-        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (address, port or 0))]
-
-    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
-    with contextlib.suppress(ConfigError):
-        topology = Topology(HOSTS | {Role.LEDGER: ["a", "b", "alias-of-a"]})
-        create_distributed_cluster(tmp_path, topology, {})
-    assert not (tmp_path / "rollex.toml").exists()

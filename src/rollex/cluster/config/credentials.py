@@ -124,7 +124,8 @@ def read_voter(directory: Path) -> Voter | None:
 def load_voter(config: Config) -> Voter:
     directory = config.credentials_directory
     if voter := read_voter(directory):
-        return voter
+        hosts = (voter.required_hosts_by_cell or {}).get(config.cell_index, voter.required_hosts)
+        return Voter(voter.host, voter.is_standby, hosts)
     if has_entry(directory / Credential.VERIFIER_SECRET):
         raise ConfigError(
             f"{directory / Credential.VOTER} is missing; credentials from before 0.7.0 need "

@@ -13,13 +13,14 @@ from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from rollex.learner.builtin.options import LearnerOptions
 from rollex.protocol.cells import MAX_CELL_COUNT
 from rollex.protocol.devices import DeviceKind
 from rollex.protocol.errors import ConfigError, RollexError
 from rollex.protocol.messages import MAX_LISTED_GATEWAYS
+from rollex.protocol.roles import Role
 from rollex.protocol.settings import RunSettings
 from rollex.transport.addresses import MAX_PORT, parse_address
 
@@ -28,11 +29,15 @@ DEFAULT_MARKER_DIRECTORY = Path("/dev/shm")
 LEDGER_NODE_COUNT = 3
 LOOPBACK_HOST = "127.0.0.1"
 MIN_AUDIT_RATE = 0.05
+# The roles of which each cell has its own processes. Each has a table of its name.
+CELL_ROLES = (Role.LEDGER, Role.GATEWAY, Role.VERIFIER)
 
 _Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
 _ProcessCount = Annotated[int, Meta(ge=1, le=256)]
 _PoolSize = Annotated[int, Meta(ge=0, le=256)]
 _Rate = Annotated[float, Meta(gt=0, le=1e9)]
+# The cells for which a machine runs a role. None stands for `Config.cell_index`.
+_CellIndexes = list[Annotated[int, Meta(ge=0)]] | None
 _NodeAddresses = Annotated[
     list[str], Meta(min_length=LEDGER_NODE_COUNT, max_length=LEDGER_NODE_COUNT)
 ]
@@ -47,19 +52,22 @@ class _Table(Struct, frozen=True, forbid_unknown_fields=True):
 class LedgerConfig(_Table, frozen=True):
     replica_addresses: _NodeAddresses
     store_addresses: _NodeAddresses
-    # The index of this machine in both lists.
+    # The index of this machine in both lists, and in those of its other cells.
     node_index: Annotated[int, Meta(ge=0, lt=LEDGER_NODE_COUNT)] | None = None
     # See `cluster.marker_directory`.
     marker_directory: Path = DEFAULT_MARKER_DIRECTORY
+    cell_indexes: _CellIndexes = None
 
     def __post_init__(self) -> None:
         _check_addresses(self.replica_addresses + self.store_addresses)
 
 
-class CellConfig(_Table, frozen=True):
+class CellConfig(_Table, frozen=True, omit_defaults=True):
     replica_addresses: _NodeAddresses
     store_addresses: _NodeAddresses
     gateway_urls: Annotated[list[str], Meta(min_length=1, max_length=MAX_LISTED_GATEWAYS)]
+    # Added to `gateway.port` and the admin ports. The cells of one machine differ in it.
+    port_offset: Annotated[int, Meta(ge=0, lt=MAX_PORT)] = 0
 
     def __post_init__(self) -> None:
         _check_gateway_urls("gateway_urls", self.gateway_urls)
@@ -124,6 +132,7 @@ class GatewayConfig(_Table, frozen=True):
     relays: list[RelayConfig] = []
     # Let workers fetch weights from peers with private addresses. Always on for loopback.
     allow_private_peers: bool = False
+    cell_indexes: _CellIndexes = None
 
     def __post_init__(self) -> None:
         if (self.certificate_file is None) != (self.key_file is None):
@@ -139,6 +148,8 @@ class Voter(_Table, frozen=True):
     is_standby: bool = False
     # The hosts of the cell that count as voters even if they have never started.
     required_hosts: list[str] = []
+    # The same for a host of several cells, whose `required_hosts` are those of its first.
+    required_hosts_by_cell: dict[int, list[str]] | UnsetType = UNSET
 
 
 class VerifierConfig(_Table, frozen=True):
@@ -157,6 +168,7 @@ class VerifierConfig(_Table, frozen=True):
     device: DeviceKind = DeviceKind.AUTO
     max_memory_mb: Annotated[int, Meta(ge=1)] | None = None
     max_gpu_memory_mb: Annotated[int, Meta(ge=1)] | None = None
+    cell_indexes: _CellIndexes = None
 
     def __post_init__(self) -> None:
         if self.rescore_process_count == self.audit_process_count == 0:
@@ -206,7 +218,7 @@ class Config(_Table, frozen=True):
     tls: bool = False
     # Cells 1 and up. `ledger` and `gateway.urls` describe cell 0.
     cells: Annotated[list[CellConfig], Meta(max_length=MAX_CELL_COUNT - 1)] = []
-    # The cell of this machine's ledger node, gateway and verifier.
+    # The cell of this machine's ledger node, gateway and verifier, unless `cell_indexes` is set.
     cell_index: Annotated[int, Meta(ge=0)] = 0
     verifier: VerifierConfig = VerifierConfig()
     learner: LearnerOptions = LearnerOptions()
@@ -227,6 +239,11 @@ class Config(_Table, frozen=True):
             )
         if self.cell_index > len(self.cells):
             raise ValueError(f"cell_index is {self.cell_index}; the last cell is {len(self.cells)}")
+        for role in CELL_ROLES:
+            if max(indexes := self.list_cell_indexes(role), default=0) > len(self.cells):
+                raise ValueError(
+                    f"{role}.cell_indexes is {indexes}; the last cell is {len(self.cells)}"
+                )
         marker_directory = Path(os.path.normpath(self.ledger.marker_directory))
         if marker_directory.is_relative_to(os.path.normpath(self.data_directory)):
             raise ValueError(
@@ -250,6 +267,15 @@ class Config(_Table, frozen=True):
     def get_own_cell(self) -> CellConfig:
         return self.list_cells()[self.cell_index]
 
+    def list_cell_indexes(self, role: Role) -> list[int]:
+        """Return the cells that this machine serves if it runs `role`, one of `CELL_ROLES`."""
+        indexes = getattr(self, role).cell_indexes
+        return [self.cell_index] if indexes is None else sorted(set(indexes))
+
+    def has_ledger_node(self, cell_index: int) -> bool:
+        is_listed = cell_index in self.list_cell_indexes(Role.LEDGER)
+        return is_listed and self.ledger.node_index is not None
+
     def select_cell(self, cell_index: int) -> "Config":
         """Return the configuration of a machine in that cell."""
         return msgspec.structs.replace(self, cell_index=cell_index)
@@ -265,6 +291,14 @@ class Config(_Table, frozen=True):
                 f"admin.gateway_port {ports.start} leaves no port for process {process_index}"
             )
         return port
+
+    def get_cell_port(self, port: int) -> int:
+        """Return what `port`, of a role in `CELL_ROLES`, is in the cell `cell_index`."""
+        if port + (offset := self.get_own_cell().port_offset) > MAX_PORT:
+            raise ConfigError(
+                f"port {port} plus cell {self.cell_index}'s port_offset {offset} exceeds {MAX_PORT}"
+            )
+        return port + offset
 
     def get_node_index(self) -> int:
         if self.ledger.node_index is None:

@@ -196,17 +196,27 @@ def signal_group(process: Process, signal_number: int) -> None:
             os.killpg(process.pid, signal_number)
 
 
-async def supervise_commands(commands: Mapping[str, Sequence[str]]) -> int:
-    """Run and restart the named commands until one ends permanently. Return its exit code."""
+async def supervise_commands(groups: Sequence[Mapping[str, Sequence[str]]]) -> int:
+    """Run and restart the named commands. One that ends permanently stops only its own group.
+
+    Return the highest exit code of those commands, once every group has stopped.
+    """
     supervisor = Supervisor()
+
+    async def wait_for_group(commands: Mapping[str, Sequence[str]]) -> int:
+        processes = [supervisor.processes[name] for name in commands]
+        while not (finished := next((each for each in processes if each.is_finished), None)):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if len(groups) > 1:
+            _logger.error("%s exited with code %d for good", finished.name, finished.exit_code)
+        await supervisor.stop_processes(processes)
+        return finished.exit_code or ExitCode.SUCCESS
+
     supervisor.open()
     try:
-        for name, command in commands.items():
-            supervisor.start_process(Process(name, command, is_restarted=True))
-        while True:
-            for process in supervisor.processes.values():
-                if process.is_finished:
-                    return process.exit_code or ExitCode.SUCCESS
-            await asyncio.sleep(POLL_INTERVAL_S)
+        for commands in groups:
+            for name, command in commands.items():
+                supervisor.start_process(Process(name, command, is_restarted=True))
+        return max(await asyncio.gather(*map(wait_for_group, groups)))
     finally:
         await supervisor.close()

@@ -90,6 +90,10 @@ class FleetChange:
         initial_digest = self.initial_digests.get(f"credentials/{name}")
         return has_entry(path) and compute_digest(path.read_bytes()) != initial_digest
 
+    def has_replaced_config(self, config_path: Path) -> bool:
+        """Return whether an earlier attempt has written the operator's rollex.toml."""
+        return compute_digest(config_path.read_bytes()) != self.initial_digests[CONFIG_FILE_NAME]
+
     def list_initial_voter_hosts(self) -> set[str]:
         paths = map(Path, self.initial_digests)
         return {path.parts[1] for path in paths if path.name == Credential.VERIFIER_SECRET}

@@ -14,6 +14,7 @@ from rollex.cluster.config.credentials import (
     read_voter,
 )
 from rollex.cluster.config.schema import (
+    CELL_ROLES,
     CONFIG_FILE_NAME,
     DEFAULT_MARKER_DIRECTORY,
     LEDGER_NODE_COUNT,
@@ -42,6 +43,17 @@ from rollex.cluster.provisioning.changes import (
     PARTIAL_HOSTS_DIRECTORY_NAME,
     create_fleet,
 )
+from rollex.cluster.provisioning.host_cells import (
+    HostCells,
+    check_host_cells,
+    choose_port_offset,
+    encode_host_cells,
+    find_port_conflict,
+    list_addressed_cells,
+    list_ledger_hosts,
+    list_served_cells,
+    read_host_cells,
+)
 from rollex.cluster.provisioning.host_certificates import (
     check_gateway_certificate,
     check_supplied_certificates,
@@ -69,60 +81,70 @@ DEFAULT_REPLICA_PORT = 7400
 DEFAULT_STORE_PORT = 7401
 DEFAULT_GATEWAY_PORT = 7443
 HOST_DATA_DIRECTORY = "/var/lib/rollex"
-# The roles that serve one cell.
-_CELL_ROLES = (Role.LEDGER, Role.GATEWAY, Role.VERIFIER)
 _LEDGER_NODES = "the ledger nodes of a cell"
 _VOTERS = "the verifier hosts of a cell"
 
 
 @dataclass(frozen=True)
 class Topology:
-    """The hosts of each role. A host may have several roles, but only in one cell."""
+    """The hosts of each role. A host may have several roles, and in several cells."""
 
     hosts_by_role: Mapping[Role, Sequence[str]]
     cell_count: int = 1
 
     def __post_init__(self) -> None:
         ledger_hosts = self.hosts_by_role[Role.LEDGER]
-        node_count = LEDGER_NODE_COUNT * self.cell_count
-        if not len(ledger_hosts) == len(set(ledger_hosts)) == node_count:
-            raise ConfigError(
-                f"--ledger must name {node_count} different hosts, not {list(ledger_hosts)}"
-            )
+        if self.cell_count == 1:
+            if not len(ledger_hosts) == len(set(ledger_hosts)) == LEDGER_NODE_COUNT:
+                raise ConfigError(
+                    f"--ledger must name {LEDGER_NODE_COUNT} different hosts for a cell, not "
+                    f"{list(ledger_hosts)}"
+                )
+        elif len(ledger_hosts) != LEDGER_NODE_COUNT:
+            if len(ledger_hosts) != LEDGER_NODE_COUNT * self.cell_count:
+                raise ConfigError(
+                    f"--ledger must name {LEDGER_NODE_COUNT} hosts for all cells, or "
+                    f"{LEDGER_NODE_COUNT} for each of {self.cell_count}, not {list(ledger_hosts)}"
+                )
+            for role in CELL_ROLES:
+                if len(self.hosts_by_role.get(role, ())) % self.cell_count:
+                    raise ConfigError(f"--{role} must name a multiple of {self.cell_count} hosts")
         if not self.hosts_by_role[Role.GATEWAY]:
             raise ConfigError("--gateway must name at least one host")
-        for role in _CELL_ROLES:
-            if len(self.hosts_by_role.get(role, ())) % self.cell_count:
-                raise ConfigError(f"--{role} must name a multiple of {self.cell_count} hosts")
-        cells = [cell.get_roles_by_host() for cell in self.split_by_cell()]
         for host in self.get_roles_by_host():
             check_host(host)
-            if sum(host in cell for cell in cells) > 1:
-                raise ConfigError(f"host {host!r} has roles in more than one cell")
+        node_indexes: dict[str, int] = {}
+        for index, host in enumerate(ledger_hosts):
+            if (index - node_indexes.setdefault(host, index)) % LEDGER_NODE_COUNT:
+                raise ConfigError(
+                    f"--ledger must name host {host!r} at the same node index in each of its cells"
+                )
         for cell in self.split_by_cell():
             check_distinct_hosts(cell.hosts_by_role[Role.LEDGER], (), _LEDGER_NODES)
             verifier_hosts = dict.fromkeys(cell.hosts_by_role.get(Role.VERIFIER, ()))
             check_distinct_hosts(verifier_hosts, (), _VOTERS)
 
     def split_by_cell(self) -> "list[Topology]":
-        """Divide the ledger, gateway and verifier hosts equally and in order."""
+        """Divide the hosts equally and in order. With three ledger hosts, each cell has all."""
         if self.cell_count == 1:
             return [self]
 
         def get_share(role: Role, index: int) -> Sequence[str]:
             hosts = self.hosts_by_role.get(role, ())
+            if len(self.hosts_by_role[Role.LEDGER]) == LEDGER_NODE_COUNT:
+                return hosts
             size = len(hosts) // self.cell_count
             return hosts[index * size : (index + 1) * size]
 
         return [
-            Topology({role: get_share(role, index) for role in _CELL_ROLES})
+            Topology({role: get_share(role, index) for role in CELL_ROLES})
             for index in range(self.cell_count)
         ]
 
     def get_roles_by_host(self) -> dict[str, list[Role]]:
         roles_by_host: dict[str, list[Role]] = {}
         for role, hosts in self.hosts_by_role.items():
-            for host in hosts:
+            for host in dict.fromkeys(hosts):
                 roles_by_host.setdefault(host, []).append(role)
         return roles_by_host
 
@@ -185,7 +207,7 @@ def create_distributed_cluster(
     }
     path, values = directory / CONFIG_FILE_NAME, {**values, **overrides}
     for cell_config in parse_new_config(path, values).list_cells():
-        hosts = (host for host in _list_ledger_hosts(cell_config) if not is_loopback(host))
+        hosts = (host for host in list_ledger_hosts(cell_config) if not is_loopback(host))
         check_distinct_hosts(hosts, (), _LEDGER_NODES)
     if certificate_directory is not None:
         config = parse_new_config(path, values)
@@ -195,10 +217,13 @@ def create_distributed_cluster(
                 config, certificate_directory, certificate_directory, host_directory
             )
     with _create_operator_directory(directory, values, certificate_directory):
+        for host, roles in host_cell.get_roles_by_host().items():
+            write_host_directory(path, host, roles, certificate_directory, is_cluster_new=True)
         for cell in remote_cells:
             add_cell(path, cell, [], certificate_directory)
-        for host, roles in roles_by_host.items():
-            write_host_directory(path, host, roles, certificate_directory, is_cluster_new=True)
+        for host, roles in roles_by_host.items() if remote_cells else ():
+            if roles := [role for role in roles if role not in CELL_ROLES]:
+                write_host_directory(path, host, roles, certificate_directory, is_cluster_new=True)
         for cell_index in range(topology.cell_count) if has_standbys else ():
             add_standby_voters(path, cell_index)
     return load_config(path)
@@ -209,28 +234,37 @@ def add_cell(
     topology: Topology,
     gateway_urls: list[str],
     certificate_directory: Path | None,
-    *,
-    is_resumed: bool = False,
 ) -> int:
     """Write the directories of a new cell, list it in every configuration, and return its index.
 
-    The cell uses the ports of cell 0. Empty `gateway_urls` stand for those of its gateway hosts.
-    With `is_resumed`, the cell may be listed already.
+    The cell uses the ports of cell 0, plus an offset if one of its hosts serves another cell. Empty
+    `gateway_urls` stand for those of its gateway hosts.
     """
     config = _load_distributed_config(config_path)
     cell_index, roles_by_host = len(config.list_cells()), topology.get_roles_by_host()
-    ledger_hosts = topology.hosts_by_role[Role.LEDGER]
+    spellings = {
+        normalize_host(each.name): each.name for each in list_host_directories(config_path)
+    }
+    for host in roles_by_host:
+        spelling = spellings.get(normalize_host(host), host)
+        if spelling != host and not has_entry(get_host_directory(config_path, host)):
+            raise ConfigError(f"host {host!r} has a directory already; name it {spelling!r}")
+    offset = choose_port_offset(config, [get_host_directory(config_path, h) for h in roles_by_host])
+
+    def list_addresses(root_addresses: list[str]) -> list[str]:
+        pairs = zip(topology.hosts_by_role[Role.LEDGER], root_addresses, strict=True)
+        return [format_address(host, parse_address(address)[1] + offset) for host, address in pairs]
+
     try:
         cell = CellConfig(
-            list(map(_replace_host, config.ledger.replica_addresses, ledger_hosts)),
-            list(map(_replace_host, config.ledger.store_addresses, ledger_hosts)),
-            gateway_urls or _list_gateway_urls(topology, config.gateway.port),
+            list_addresses(config.ledger.replica_addresses),
+            list_addresses(config.ledger.store_addresses),
+            gateway_urls or _list_gateway_urls(topology, config.gateway.port + offset),
+            offset,
         )
     except ValueError as error:
         raise ConfigError(str(error)) from error
-    if is_resumed and cell.replica_addresses == config.list_cells()[-1].replica_addresses:
-        return cell_index - 1
-    _change_cell(config_path, cell_index, cell, roles_by_host, certificate_directory)
+    _change_cells(config_path, {cell_index: cell}, roles_by_host, certificate_directory)
     return cell_index
 
 
@@ -246,18 +280,29 @@ def write_host_directory(
 ) -> Path:
     """Write what `host` needs for `roles` and its earlier ones. `config_path` is the operator's.
 
-    `cell_index` defaults to the cell that the host already serves, or else to 0. `is_standby`
-    applies if `roles` has the verifier.
+    Without `cell_index`, a new role serves the cells that the host already does, or else cell 0.
+    `is_standby` applies if `roles` has the verifier, and to all of the host's cells.
     """
     config = _load_distributed_config(config_path)
-    cell_index = _choose_host_cell(config_path, config, host, cell_index)
-    if Role.VERIFIER in roles:
-        voters = list_voters(list_host_directories(config_path), cell_index)
+    directory = get_host_directory(config_path, host)
+    host_cells = read_host_cells(config, directory)
+    if cell_index is None:
+        default_indexes = list_served_cells(host_cells)
+        default_indexes = default_indexes or list_addressed_cells(config, Role.LEDGER, host)[:1]
+        for role in find_host_roles(config, directory, roles):
+            if role in CELL_ROLES and role not in host_cells:
+                host_cells[role] = set(default_indexes or [0])
+    else:
+        load_config(config_path, {"cell_index": cell_index})
+        all_roles = find_host_roles(config, directory, roles)
+        added_roles = [role for role in all_roles if role in roles or role not in host_cells]
+        host_cells = _add_host_cells(host_cells, added_roles, [cell_index])
+    for index in host_cells[Role.VERIFIER] if Role.VERIFIER in roles else ():
+        voters = list_voters(list_host_directories(config_path), index)
         check_distinct_hosts([host], {voter.host for voter in voters} - {host}, _VOTERS)
-    overrides = {"cell_index": cell_index}
-    _check_supplied_files(config_path, overrides, host, roles, certificate_directory)
-    directory = _write_host(
-        config_path, host, roles, certificate_directory, overrides, is_cluster_new, is_standby
+    _check_host(config_path, {}, host, host_cells, certificate_directory)
+    _write_host(
+        config_path, host, roles, host_cells, certificate_directory, {}, is_cluster_new, is_standby
     )
     update_voters(list_host_directories(config_path))
     return directory
@@ -267,35 +312,46 @@ def add_standby_voters(config_path: Path, cell_index: int) -> list[str]:
     """Give a cell the voters that mask one fault, on hosts that it has. Return those hosts.
 
     Only the learner's and the ledger's hosts qualify, since they can already read the references.
+    The learner's does for its own cells, and for any that shares a ledger host with one of those.
     """
     config, directories = load_config(config_path), list_host_directories(config_path)
     voter_hosts = [voter.host for voter in list_voters(directories, cell_index)]
-    learner_hosts = [
-        path.parent.name
-        for path in _list_learner_files(config_path)
-        if load_config(path).cell_index == cell_index
-    ]
-    candidates = dict.fromkeys(
-        learner_hosts[:1] + _list_ledger_hosts(config.list_cells()[cell_index])
-    )
+    hosts_by_cell = list(map(list_ledger_hosts, config.list_cells()))
+
+    def is_learner_eligible(directory: Path) -> bool:
+        indexes = list_served_cells(read_host_cells(config, directory))
+        own_hosts = {host for index in indexes or [0] for host in hosts_by_cell[index]}
+        is_near = not own_hosts.isdisjoint(hosts_by_cell[cell_index])
+        return is_near and not find_port_conflict(config, [*indexes, cell_index])
+
+    learner_directories = [path.parent for path in _list_learner_files(config_path)]
+    learner_hosts = [each.name for each in filter(is_learner_eligible, learner_directories)]
+    candidates = dict.fromkeys(learner_hosts[:1] + hosts_by_cell[cell_index])
     missing_count = max(0, FAULT_MASKING_VOTER_COUNT - len(voter_hosts))
     machines = {normalize_host(host): host for host in candidates}
     for host in voter_hosts:
         machines.pop(normalize_host(host), None)
     hosts = [*machines.values()][:missing_count]
     for host in hosts:
-        _add_standby_voter(config_path, host)
+        _add_standby_voter(config_path, host, [cell_index])
     update_voters(list_host_directories(config_path))
     return hosts
 
 
-def remove_verifier_role(config_path: Path, host: str) -> Path | None:
-    """Return the host's directory, or None if it had no other role and was therefore deleted."""
-    directory = get_host_directory(config_path, host)
-    roles = find_host_roles(load_config(config_path), directory)
-    is_kept = has_entry(directory) and roles != [Role.VERIFIER]
+def remove_verifier_role(
+    config_path: Path, host: str, cell_index: int | None = None
+) -> Path | None:
+    """Remove it from one cell, or from all.
+
+    Return the host's directory, or None if it had no other role and was therefore deleted.
+    """
+    config, directory = load_config(config_path), get_host_directory(config_path, host)
+    indexes = read_host_cells(config, directory).get(Role.VERIFIER, set())
+    kept_indexes = set() if cell_index is None else indexes - {cell_index}
+    has_other_roles = find_host_roles(config, directory) != [Role.VERIFIER]
+    is_kept = has_entry(directory) and (has_other_roles or bool(kept_indexes))
     if is_kept:
-        delete_voter(directory)
+        _set_voter_cells(config, directory, kept_indexes)
     elif has_entry(directory):
         _delete_host_directory(directory)
     update_voters(list_host_directories(config_path))
@@ -307,28 +363,37 @@ def replace_ledger_host(
     node_index: int,
     host: str,
     certificate_directory: Path | None,
-    cell_index: int = 0,
+    cell_index: int | None = 0,
 ) -> Path:
-    """Move a cell's node to `host` in every configuration. Return the host's directory.
+    """Move a node of one cell, or of all, to `host` in every configuration. Return its directory.
 
-    The earlier host loses the ledger's credentials and, if it has no other role, its directory. A
-    standby voter moves with the node, unless its host also runs the learner.
+    With its last node, the earlier host loses the ledger's credentials and, if it has no other
+    role, its directory. A standby voter moves with the node, unless its host also runs the learner.
     """
     check_host(host)
-    cell = _load_distributed_config(config_path).list_cells()[cell_index]
-    other_hosts = [h for index, h in enumerate(_list_ledger_hosts(cell)) if index != node_index]
-    check_distinct_hosts([host], other_hosts, _LEDGER_NODES)
-    replicas, stores = list(cell.replica_addresses), list(cell.store_addresses)
-    for addresses in (replicas, stores):
-        addresses[node_index] = _replace_host(addresses[node_index], host)
-    cell = replace(cell, replica_addresses=replicas, store_addresses=stores)
-    _change_cell(config_path, cell_index, cell, {host: [Role.LEDGER]}, certificate_directory)
-    config = load_config(config_path)
-    for directory in _list_former_ledger_hosts(config_path):
-        voter = read_voter(directory / "credentials")
-        if voter and voter.is_standby and Role.LEARNER not in find_host_roles(config, directory):
-            _add_standby_voter(config_path, host)
-            delete_voter(directory)
+    cells = {}
+    for index, cell in enumerate(_load_distributed_config(config_path).list_cells()):
+        if cell_index in (None, index):
+            other_hosts = [h for i, h in enumerate(list_ledger_hosts(cell)) if i != node_index]
+            check_distinct_hosts([host], other_hosts, _LEDGER_NODES)
+            replicas, stores = list(cell.replica_addresses), list(cell.store_addresses)
+            for addresses in (replicas, stores):
+                addresses[node_index] = _replace_host(addresses[node_index], host)
+            cells[index] = replace(cell, replica_addresses=replicas, store_addresses=stores)
+    _change_cells(config_path, cells, {host: [Role.LEDGER]}, certificate_directory)
+    config, former_directories = load_config(config_path), _list_former_ledger_hosts(config_path)
+    for directory in list_host_directories(config_path):
+        host_config, host_cells = load_config(directory), read_host_cells(config, directory)
+        listed_indexes = {index for index in cells if host_config.has_ledger_node(index)}
+        if moved_indexes := listed_indexes.difference(host_cells.get(Role.LEDGER, ())):
+            voter = read_voter(directory / "credentials")
+            voter_indexes = host_cells.get(Role.VERIFIER, set())
+            is_learner = Role.LEARNER in find_host_roles(config, directory)
+            if voter and voter.is_standby and not is_learner and voter_indexes & moved_indexes:
+                _add_standby_voter(config_path, host, voter_indexes & moved_indexes)
+                voter_indexes -= moved_indexes
+            _set_voter_cells(config, directory, voter_indexes)
+    for directory in former_directories:
         if roles := list_limited_roles(directory / "credentials"):
             write_host_keys(config.credentials_directory, directory / "credentials", roles)
         else:
@@ -353,7 +418,7 @@ def find_host_roles(
     """Return `new_roles` and those that the host already has."""
     directory = host_directory / "credentials"
     roles = {*new_roles, *list_limited_roles(directory)}
-    if any(host_directory.name in _list_ledger_hosts(cell) for cell in config.list_cells()):
+    if any(host_directory.name in list_ledger_hosts(cell) for cell in config.list_cells()):
         roles.add(Role.LEDGER)
     # Before 0.5.0, this file marked a gateway, and nothing marked the other roles.
     if has_entry(directory / Credential.SIGNING_KEY):
@@ -371,12 +436,33 @@ def check_host_roles(config_path: Path) -> None:
             )
 
 
-def _add_standby_voter(config_path: Path, host: str) -> None:
+def _add_standby_voter(config_path: Path, host: str, cell_indexes: Collection[int]) -> None:
+    """A host that is a full verifier of another cell becomes one of these cells too."""
     config, directory = load_config(config_path), get_host_directory(config_path, host)
+    indexes = read_host_cells(config, directory).get(Role.VERIFIER, set())
+    _set_voter_cells(config, directory, indexes.union(cell_indexes))
     if Role.VERIFIER not in (roles := find_host_roles(config, directory)):
         write_voter(directory, is_standby=True)
         roles.append(Role.VERIFIER)
         write_host_keys(config.credentials_directory, directory / "credentials", roles)
+
+
+def _set_voter_cells(config: Config, directory: Path, cell_indexes: set[int]) -> None:
+    """Without a cell, the host loses the verifier's credentials."""
+    if not cell_indexes:
+        delete_voter(directory)
+    host_cells = read_host_cells(config, directory) | {Role.VERIFIER: cell_indexes}
+    update_config_file(directory / CONFIG_FILE_NAME, encode_host_cells(directory, host_cells))
+
+
+def _add_host_cells(
+    host_cells: HostCells, roles: Collection[Role], cell_indexes: Collection[int]
+) -> dict[Role, set[int]]:
+    return {
+        role: {*host_cells.get(role, ()), *(cell_indexes if role in roles else ())}
+        for role in CELL_ROLES
+        if role in roles or role in host_cells
+    }
 
 
 def _prepare_partial_directory(host_directory: Path) -> Path:
@@ -403,75 +489,62 @@ def _load_distributed_config(config_path: Path) -> Config:
     return config
 
 
-def _change_cell(
+def _change_cells(
     config_path: Path,
-    cell_index: int,
-    cell: CellConfig,
+    cells_by_index: Mapping[int, CellConfig],
     roles_by_host: Mapping[str, Collection[Role]],
     certificate_directory: Path | None,
 ) -> None:
-    """Replace or append `cell`. The operator's file changes last, so a failed call can repeat."""
+    """Replace or append cells. The operator's file changes last, so a failed call can repeat."""
     config = load_config(config_path)
-    cells = config.list_cells()
-    cells[cell_index : cell_index + 1] = [cell]
+    cells = list((dict(enumerate(config.list_cells())) | dict(cells_by_index)).values())
     values = encode_cells(cells)
     # Refuse invalid input before any file has changed.
     load_config(config_path, values)
-    for host in roles_by_host:
-        _choose_host_cell(config_path, config, host, cell_index)
-    overrides = values | {"cell_index": cell_index}
+    cells_by_host = {}
     for host, roles in roles_by_host.items():
-        _check_supplied_files(config_path, overrides, host, roles, certificate_directory)
+        host_cells = read_host_cells(config, get_host_directory(config_path, host))
+        cells_by_host[host] = _add_host_cells(host_cells, roles, cells_by_index)
+        _check_host(config_path, values, host, cells_by_host[host], certificate_directory)
     for host, roles in roles_by_host.items():
-        _write_host(config_path, host, roles, certificate_directory, overrides)
+        _write_host(config_path, host, roles, cells_by_host[host], certificate_directory, values)
     for directory in list_host_directories(config_path):
-        _update_host_file(directory / CONFIG_FILE_NAME, cells, len(config.list_cells()), {})
+        _update_host_file(directory / CONFIG_FILE_NAME, cells, range(len(config.list_cells())), {})
     update_voters(list_host_directories(config_path))
     update_config_file(config_path, values)
 
 
 def _update_host_file(
-    path: Path, cells: Sequence[CellConfig], kept_url_cell_count: int, values: Mapping[str, Any]
+    path: Path,
+    cells: Sequence[CellConfig],
+    kept_url_cell_indexes: Collection[int],
+    values: Mapping[str, Any],
 ) -> None:
-    """Set `values` and `cells`, except the gateway URLs of the first `kept_url_cell_count` cells.
+    """Set `values` and `cells`, except the gateway URLs of the cells in `kept_url_cell_indexes`.
 
     The operator edits those URLs in each host's file.
     """
     new_cells = list(cells)
-    for index, cell in enumerate(load_config(path).list_cells()[:kept_url_cell_count]):
-        new_cells[index] = replace(cells[index], gateway_urls=cell.gateway_urls)
-    update_config_file(path, {**values, **encode_cells(new_cells)})
+    for index, cell in enumerate(load_config(path).list_cells()):
+        if index in kept_url_cell_indexes:
+            new_cells[index] = replace(cells[index], gateway_urls=cell.gateway_urls)
+    update_config_file(path, {**encode_cells(new_cells), **values})
 
 
-def _choose_host_cell(config_path: Path, config: Config, host: str, cell_index: int | None) -> int:
-    """Refuse a `cell_index` other than that of the host's ledger node, gateway or verifier."""
-    directory = get_host_directory(config_path, host)
-    indexes = [i for i, cell in enumerate(config.list_cells()) if host in _list_ledger_hosts(cell)]
-    has_cell_role = any(r in _CELL_ROLES for r in list_limited_roles(directory / "credentials"))
-    if has_cell_role and has_entry(directory / CONFIG_FILE_NAME):
-        indexes.append(load_config(directory).cell_index)
-    if not indexes:
-        return cell_index or 0
-    if cell_index not in (None, indexes[0]):
-        raise ConfigError(f"host {host!r} serves cell {indexes[0]}, and can serve no other")
-    return indexes[0]
-
-
-def _check_supplied_files(
+def _check_host(
     config_path: Path,
-    overrides: Mapping[str, Any],
+    cell_values: Mapping[str, Any],
     host: str,
-    new_roles: Collection[Role],
+    host_cells: HostCells,
     certificate_directory: Path | None,
 ) -> None:
+    directory = get_host_directory(config_path, host)
+    config = load_config(config_path, {**cell_values, **encode_host_cells(directory, host_cells)})
+    check_host_cells(config, host, host_cells)
     if certificate_directory is not None:
-        config, directory = (
-            load_config(config_path, overrides),
-            get_host_directory(config_path, host),
-        )
         ca_directory = config.credentials_directory
         check_supplied_certificates(ca_directory, certificate_directory, [host])
-        if Role.GATEWAY in find_host_roles(config, directory, new_roles):
+        if Role.GATEWAY in host_cells:
             check_gateway_certificate(config, ca_directory, certificate_directory, directory)
 
 
@@ -479,25 +552,28 @@ def _write_host(
     config_path: Path,
     host: str,
     roles: Collection[Role],
+    host_cells: HostCells,
     certificate_directory: Path | None,
-    overrides: Mapping[str, Any],
+    cell_values: Mapping[str, Any],
     is_cluster_new: bool = False,
     is_standby: bool = False,
-) -> Path:
-    config = load_config(config_path, overrides)
+) -> None:
     host_directory = get_host_directory(config_path, host)
+    values = encode_host_cells(host_directory, host_cells)
+    config = load_config(config_path, {**cell_values, **values})
     previous_config = load_config(config_path)
     added_roles = set(roles).difference(find_host_roles(previous_config, host_directory))
     is_named_verifier = Role.VERIFIER in roles
     roles = find_host_roles(config, host_directory, roles)
     host_path = host_directory / CONFIG_FILE_NAME
-    values = {**overrides, "credentials_directory": "credentials"}
+    values["credentials_directory"] = "credentials"
     if Role.LEARNER in roles and host_path not in (paths := _list_learner_files(config_path)):
         values |= select_learner_tables(config_path, paths, host_path)
         if not is_cluster_new:
             values |= mark_unconfirmed_settings(config_path, paths, host_path)
-    if host in (ledger_hosts := _list_ledger_hosts(config.get_own_cell())):
-        values["ledger.node_index"] = ledger_hosts.index(host)
+    for index in host_cells.get(Role.LEDGER, ()):
+        if host in (ledger_hosts := list_ledger_hosts(config.list_cells()[index])):
+            values["ledger.node_index"] = ledger_hosts.index(host)
 
     is_new = not has_entry(host_directory)
     output_directory = _prepare_partial_directory(host_directory) if is_new else host_directory
@@ -505,12 +581,16 @@ def _write_host(
     # Before the secrets: once the host has a role's, a repeat takes its settings for written.
     if has_entry(host_path):
         # Only these roles use gateway URLs, so those of any other host may be outdated.
-        is_url_user_new = not added_roles.isdisjoint((Role.GATEWAY, Role.LEDGER))
-        kept_url_cell_count = 0 if is_url_user_new else len(previous_config.list_cells())
-        _update_host_file(host_path, config.list_cells(), kept_url_cell_count, values)
+        kept_indexes = set(range(len(previous_config.list_cells())))
+        previous_cells = read_host_cells(previous_config, host_directory)
+        for role in (Role.GATEWAY, Role.LEDGER):
+            if role in added_roles:
+                kept_indexes.clear()
+            kept_indexes -= set(host_cells.get(role, ())).difference(previous_cells.get(role, ()))
+        _update_host_file(host_path, config.list_cells(), kept_indexes, values)
     else:
         text = read_config_text(config_path)
-        write_config_file(output_directory / CONFIG_FILE_NAME, text, values)
+        write_config_file(output_directory / CONFIG_FILE_NAME, text, {**cell_values, **values})
     write_host_keys(config.credentials_directory, output_directory / "credentials", roles)
     if is_named_verifier:
         write_voter(output_directory, is_standby=is_standby)
@@ -518,7 +598,6 @@ def _write_host(
         host_directory.parent.mkdir(exist_ok=True)
         rename_entry(output_directory, host_directory)
         delete_tree(output_directory.parent)
-    return host_directory
 
 
 def _list_learner_files(config_path: Path) -> list[Path]:
@@ -541,14 +620,10 @@ def _list_former_ledger_hosts(config_path: Path) -> list[Path]:
         directory
         for directory in list_host_directories(config_path)
         if load_config(directory).ledger.node_index is not None
-        and all(directory.name not in _list_ledger_hosts(cell) for cell in cells)
+        and all(directory.name not in list_ledger_hosts(cell) for cell in cells)
         # Before 0.5.0, this file marked a gateway.
         and not has_entry(directory / "credentials" / Credential.SIGNING_KEY)
     ]
-
-
-def _list_ledger_hosts(cell: CellConfig) -> list[str]:
-    return [parse_address(address)[0] for address in cell.replica_addresses]
 
 
 def _list_gateway_urls(topology: Topology, port: int) -> list[str]:

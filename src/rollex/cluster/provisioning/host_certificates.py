@@ -27,14 +27,21 @@ def check_gateway_certificate(
 ) -> None:
     """Refuse a supplied certificate that no volunteer would accept from that gateway host.
 
-    `config` is the operator's, with the host's cell selected.
+    `config` is the operator's, with the host's cells selected.
     """
     host, configs = host_directory.name, [config]
     if has_entry(host_directory / CONFIG_FILE_NAME):
         configs.append(load_config(host_directory))
     if any(each.gateway.certificate_file for each in configs):
         return
-    names = set(_list_public_hosts(config, [Role.GATEWAY]))
+    for index in config.list_cell_indexes(Role.GATEWAY):
+        names = set(_list_public_hosts(config, [index]))
+        _check_public_names(ca_directory, certificate_directory, host, names)
+
+
+def _check_public_names(
+    ca_directory: Path, certificate_directory: Path, host: str, names: Collection[str]
+) -> None:
     missing_names = []
     for name in sorted(names):
         try:
@@ -54,10 +61,11 @@ def install_certificate(
     roles: Collection[Role],
     certificate_directory: Path | None,
 ) -> None:
-    """`config` is the operator's, with the host's cell selected."""
+    """`config` is the operator's, with the host's cells selected."""
     host, output_directory = host_directory.name, host_directory / "credentials"
     if certificate_directory is None:
-        names = [host, *_list_public_hosts(config, roles)]
+        indexes = config.list_cell_indexes(Role.GATEWAY) if Role.GATEWAY in roles else []
+        names = [host, *_list_public_hosts(config, indexes)]
         issue_certificate(config.credentials_directory, output_directory, names)
         return
     certificate_file, key_file = _get_supplied_files(certificate_directory, host)
@@ -65,9 +73,9 @@ def install_certificate(
     write_credential(output_directory, Credential.KEY, key_file.read_bytes())
 
 
-def _list_public_hosts(config: Config, roles: Collection[Role]) -> list[str]:
+def _list_public_hosts(config: Config, cell_indexes: Iterable[int]) -> list[str]:
     """Volunteers may reach a gateway under any URL of its cell, through DNS or a load balancer."""
-    urls = config.get_own_cell().gateway_urls if Role.GATEWAY in roles else []
+    urls = [url for index in cell_indexes for url in config.list_cells()[index].gateway_urls]
     return [host for url in urls if (host := urlsplit(url).hostname)]
 
 

@@ -13,7 +13,7 @@ from rollex.cluster.config.credentials import (
     read_secrets,
     write_secrets,
 )
-from rollex.cluster.config.schema import load_config
+from rollex.cluster.config.schema import Config, load_config
 from rollex.cluster.files import has_entry
 from rollex.cluster.provisioning import roots
 from rollex.cluster.provisioning.certificates import check_certificate, issue_certificate
@@ -87,7 +87,7 @@ def rotate_credentials(
         issue_certificate(directory, directory, [])
     if has_authority or certificate_directory is not None:
         for path in host_directories:
-            cell_config = config.select_cell(load_config(path).cell_index)
+            cell_config = _select_gateway_cells(config_path, path)
             roles = find_host_roles(config, path)
             install_certificate(cell_config, path, roles, certificate_directory)
     return _update_hosts(config_path)
@@ -107,6 +107,11 @@ def retire_credentials(config_path: Path) -> dict[Path, list[Role]]:
     return _update_hosts(config_path)
 
 
+def _select_gateway_cells(config_path: Path, host_directory: Path) -> Config:
+    indexes = load_config(host_directory).list_cell_indexes(Role.GATEWAY)
+    return load_config(config_path, {"gateway.cell_indexes": indexes})
+
+
 def _check_new_certificates(
     config_path: Path, ca_directory: Path, certificate_directory: Path
 ) -> None:
@@ -114,7 +119,7 @@ def _check_new_certificates(
     for path in list_host_directories(config_path):
         check_supplied_certificates(ca_directory, certificate_directory, [path.name])
         if Role.GATEWAY in find_host_roles(config, path):
-            cell_config = config.select_cell(load_config(path).cell_index)
+            cell_config = _select_gateway_cells(config_path, path)
             check_gateway_certificate(cell_config, ca_directory, certificate_directory, path)
 
 

@@ -1,9 +1,11 @@
 """The voter.json of each verifier host: its name, and the hosts that must count as voters."""
 
+from collections import defaultdict
 from collections.abc import Container, Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec import UNSET
 
 from rollex.cluster.config.credentials import (
     Credential,
@@ -35,27 +37,28 @@ def list_voters(host_directories: Sequence[Path], cell_index: int) -> list[Voter
     return [
         voter
         for directory in host_directories
-        if (voter := _find_voter(directory)) and load_config(directory).cell_index == cell_index
+        if (voter := _find_voter(directory)) and cell_index in _list_voter_cells(directory)
     ]
 
 
 def update_voters(host_directories: Sequence[Path]) -> None:
-    """Tell each verifier host the required hosts of its cell."""
-    directories_by_cell: dict[int, dict[Path, Voter]] = {}
-    for directory in host_directories:
-        if voter := _find_voter(directory):
-            directories_by_cell.setdefault(load_config(directory).cell_index, {})[directory] = voter
-    for voters in directories_by_cell.values():
+    """Tell each verifier host the required hosts of its cells."""
+    voters = {path: voter for path in host_directories if (voter := _find_voter(path))}
+    indexes_by_directory = {directory: _list_voter_cells(directory) for directory in voters}
+    hosts_by_cell: dict[int, list[str]] = defaultdict(list)
+    for directory, voter in voters.items():
         # The file of a standby from 0.7.0 does not list it.
-        hosts = [
-            voter.host
-            for voter in voters.values()
-            if voter.is_standby or voter.host in voter.required_hosts
-        ]
-        for directory, voter in voters.items():
-            updated = Voter(voter.host, voter.is_standby, hosts)
-            if updated != read_voter(directory / "credentials"):
-                _store_voter(directory, updated)
+        if voter.is_standby or voter.host in voter.required_hosts:
+            for index in indexes_by_directory[directory]:
+                hosts_by_cell[index].append(voter.host)
+    for directory, voter in voters.items():
+        own_hosts = {index: hosts_by_cell[index] for index in indexes_by_directory[directory]}
+        first_hosts = next(iter(own_hosts.values()), voter.required_hosts)
+        updated = Voter(
+            voter.host, voter.is_standby, first_hosts, own_hosts if len(own_hosts) > 1 else UNSET
+        )
+        if updated != read_voter(directory / "credentials"):
+            _store_voter(directory, updated)
 
 
 def describe_uncounted_standbys(
@@ -76,6 +79,10 @@ def describe_uncounted_standbys(
         f"the standbys {', '.join(hosts)} do not count as voters, so one faulty host can ban "
         "honest workers; start `rollex verifier` on them"
     )
+
+
+def _list_voter_cells(host_directory: Path) -> list[int]:
+    return load_config(host_directory).list_cell_indexes(Role.VERIFIER)
 
 
 def _find_voter(host_directory: Path) -> Voter | None:
