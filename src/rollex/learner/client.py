@@ -343,6 +343,7 @@ class LearnerClient(LoopOwner):
         self._begin_step(self.step + 1)
         buffer.discard_stale_samples(self.step)
         buffer.end_step()
+        self._read_ahead.end_step()
         await self._supply.wait_for_cells()
         return self.step
 

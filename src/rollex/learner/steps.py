@@ -72,7 +72,7 @@ class StepPlanner:
         )
         self._max_bytes = int(options.read_ahead_mb * 1e6)
         self._duration_s = options.duration_s
-        self._claimed_at = time.monotonic()
+        self._started_at = self._claimed_at = time.monotonic()
         # Seals are paced, so those samples had their share of `duration_s` before the restart.
         elapsed_s = max(replay_s, options.duration_s * sealed_count / self._max_count)
         self._ends_at = self._claimed_at + options.duration_s - elapsed_s
@@ -103,6 +103,8 @@ class StepPlanner:
         if self._is_complete(end_margin_s):
             self._read_next_step()
             await self._sleep_until(self._ends_at)
+            if self._sealed_count > self._batch_size:
+                self._read_ahead.record_last_seal(time.monotonic() - self._started_at)
             return None
         # A step that fills early would leave all later arrivals to age until the next one.
         free_share = 1 - self._sealed_count / self._max_count

@@ -390,6 +390,8 @@ class ClaimScope(IntEnum):
     EXPIRING_OR_COMPLETE = 2
     # And then incomplete ones, to reach `min_count`.
     ALL = 3
+    # Incomplete ones with a member whose last fresh step is the next.
+    EXPIRING_NEXT = 4
 
 
 class ClaimSamples(Command[ClaimedSamples], tag="Claim"):

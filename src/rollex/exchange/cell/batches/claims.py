@@ -145,6 +145,12 @@ def _select_samples(state: CellState, command: ClaimSamples) -> list[GroupPart]:
 
 def _iterate_candidate_groups(state: CellState, scope: ClaimScope) -> Iterator[tuple[Group, bool]]:
     """Yield groups in claim order, each with whether it is incomplete and can still wait."""
+    if scope is ClaimScope.EXPIRING_NEXT:
+        version = state.version + 1 - state.settings.max_lag
+        for group in iterate_waiting_groups(state):
+            if any(each.version <= version for each in state.samples.find_all(group.verified_ids)):
+                yield group, False
+        return
     # With max_lag 0 every sample is in its last fresh step, so that says nothing about order.
     if state.settings.max_lag > 0 and scope is not ClaimScope.COMPLETE:
         for sample in _iterate_last_fresh_samples(state):
