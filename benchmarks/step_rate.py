@@ -311,11 +311,13 @@ class Trainer:
         client = create_client(self.cells, self.payloads, None if index else self.calls)
         await client.open_session(None, Rank(index, self.options.rank_count, 101))
         while True:
-            async for batch in client.stream_batches():
-                self.counts.update(samples=len(batch.samples), batches=1)
+            batches = [batch async for batch in client.stream_batches()]
+            self.counts.update(samples=sum(len(b.samples) for b in batches), batches=len(batches))
             self.waiting.append(future := asyncio.get_running_loop().create_future())
             if len(self.waiting) == self.options.rank_count:
                 self._end_seals(client.step)
+            await asyncio.sleep(self.options.step_s / 2)
+            batches.clear()
             await future
             await client.publish_version(TrainerState(b"", b"checkpoint %d" % client.step))
             self.published_at = CLOCK.get_time()

@@ -160,7 +160,7 @@ def abort_banned_batches(state: State) -> None:
         batch_ids = list_invalid_batch_ids(state.cell)
         cells.refuse_host_batches(state.root, batch_ids)
         for batch_id in batch_ids:
-            abort_batch(state.cell, batch_id)
+            abort_batch(state.cell, batch_id, keeps_claims=True)
 
 
 def publish_version(state: State, command: PublishVersion) -> None:

@@ -140,6 +140,17 @@ class CellLink:
 
         self._start_task(abort_part())
 
+    async def reopen_part(self, request: SealRequest, part: PreparedPart) -> list[int]:
+        """Abort a prepared part, and return the samples that the rank can seal again."""
+
+        async def abort_part() -> list[int]:
+            await self._ledger.submit(ReleaseSamples(self._epoch, [], request.batch_id))
+            return part.sample_ids
+
+        if (sample_ids := await self._call(abort_part)) is None:
+            self.abort_batch(request)
+        return sample_ids or []
+
     def abort_batch(self, request: SealRequest) -> None:
         self._release_samples(request.sample_ids, request.batch_id)
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink, Preparation, RateComparison
-from rollex.learner.supply import ReplayedSamples
+from rollex.learner.supply import ReplayedSamples, WithdrawnBatch
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.batches import (
     BatchContents,
@@ -123,10 +123,12 @@ class MultiCellSupply:
                 for link in self._links:
                     link.record_seal()
             return SealedBatch(index, contents)
-        for link in parts:
-            link.abort_batch(preparations[link].request)
+        aborts = (
+            link.reopen_part(preparations[link].request, part) for link, part in parts.items()
+        )
+        claimed_ids = [*chain(*await asyncio.gather(*aborts))]
         await self.wait_for_cells()
-        return SealedBatch(index, BatchContents([], {}))
+        return WithdrawnBatch(index, BatchContents([], {}), claimed_ids)
 
     async def replay_batch(self, batch: CommittedBatch, positions: range) -> ReplayedSamples:
         parts = [await self._links[index].get_batch(batch.batch_id) for index in batch.cell_indexes]

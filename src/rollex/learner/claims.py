@@ -21,9 +21,13 @@ MIN_BUSY_TRAINING_S = 1.0
 class _Read:
     """The read of one claim's payloads. It starts at once, and again if it has failed."""
 
-    def __init__(self, supply: SampleSupply, records: list[SampleRecord]) -> None:
+    def __init__(
+        self, supply: SampleSupply, records: list[SampleRecord], samples: list[TrainingSample]
+    ) -> None:
+        """`samples` are those of `records`, or empty if they must be read."""
         self._supply = supply
         self._records = records
+        self._samples = samples
         self.task = asyncio.create_task(self._index_samples())
 
     async def get_samples(self) -> dict[int, TrainingSample]:
@@ -32,10 +36,8 @@ class _Read:
         return self.task.result() if self.task.done() else await asyncio.shield(self.task)
 
     async def _index_samples(self) -> dict[int, TrainingSample]:
-        return {
-            sample.record.sample_id: sample
-            for sample in await self._supply.read_claimed_samples(self._records)
-        }
+        samples = self._samples or await self._supply.read_claimed_samples(self._records)
+        return {sample.record.sample_id: sample for sample in samples}
 
 
 class _Members(NamedTuple):
@@ -163,11 +165,12 @@ class ClaimBuffer:
         return False
 
     def restore_claim(self, claim: Claim) -> None:
-        """Put the samples of a claim that the trainer did not receive back at the front."""
+        """Put the samples of a claim that is not sealed back at the front."""
         records = [sample.record for sample in claim.samples]
         records += filter(None, map(self._unreadable_records.get, claim.unreadable_sample_ids))
         if records:
-            self._restore_groups(self._start_read(records))
+            samples = [] if claim.unreadable_sample_ids else [*claim.samples]
+            self._restore_groups(self._start_read(records, samples))
 
     def discard_stale_samples(self, step: int) -> None:
         unreadable = self._unreadable_records.items()
@@ -209,13 +212,15 @@ class ClaimBuffer:
         claimed = await self._supply.claim_samples(command)
         self._unanswered_claim, self.unclaimed = None, claimed.unclaimed
         if claimed.records:
-            self._groups += self._start_read(claimed.records)
+            self._groups += self._start_read(claimed.records, [])
             self._count_records(claimed.records, 1)
             self._signal_addition()
         return len(claimed.records)
 
-    def _start_read(self, records: list[SampleRecord]) -> list[_Members]:
-        read = _Read(self._supply, records)
+    def _start_read(
+        self, records: list[SampleRecord], samples: list[TrainingSample]
+    ) -> list[_Members]:
+        read = _Read(self._supply, records, samples)
         groups = groupby(records, lambda record: record.group_id)
         return [_Members(list(members), read) for _, members in groups]
 

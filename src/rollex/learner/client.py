@@ -52,7 +52,7 @@ from rollex.learner.read_ahead import ReadAhead
 from rollex.learner.replay import StepBatches
 from rollex.learner.seal_queue import PendingSeal, SealQueue
 from rollex.learner.steps import StepOptions, StepPlanner
-from rollex.learner.supply import SampleSupply, SingleCellSupply
+from rollex.learner.supply import SampleSupply, SingleCellSupply, WithdrawnBatch
 from rollex.learner.task_changes import TaskCalls, build_task_change, submit_problem_set
 from rollex.learner.threads import LoopOwner, iterate_on_own_loop, run_on_own_loop
 from rollex.learner.versions import VersionChain
@@ -520,6 +520,9 @@ class LearnerClient(LoopOwner):
         finally:
             sealing.cancel()
         batches.seal_count += 1
+        if isinstance(sealed, WithdrawnBatch):
+            claimed = [seal.samples[sample_id] for sample_id in sealed.claimed_ids]
+            self._get_buffer().restore_claim(Claim(claimed, [], allow_partial=False))
         contents = sealed.contents
         samples = apply_seal(seal.samples, contents)
         _SEALED_SAMPLES.inc(len(samples))

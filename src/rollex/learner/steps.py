@@ -157,6 +157,9 @@ class StepPlanner:
 
     def record_seal(self, sample_count: int) -> None:
         self._sealed_count += sample_count
+        # The samples of a withdrawn batch are back in the buffer, and may be expiring.
+        if not sample_count and self._buffer.sample_count:
+            self._is_drained = False
         if self._is_complete():
             self._read_next_step()
 

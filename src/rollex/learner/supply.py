@@ -25,6 +25,12 @@ class ReplayedSamples(NamedTuple):
     baselines: dict[int, Baseline]
 
 
+class WithdrawnBatch(SealedBatch):
+    """An empty batch, in place of one that was not committed. `claimed_ids` need another seal."""
+
+    claimed_ids: list[int]
+
+
 class SampleSupply(Protocol):
     """Each method that takes a query or a command has the meaning of that message."""
 

@@ -445,6 +445,7 @@ class ReleaseSamples(Command[None]):
     """In a cell: returns claimed samples that the rank will not train on.
 
     With `batch_id`, it first aborts that batch, whose part in this cell must never be committed.
+    Those of its samples that are not in `sample_ids` stay claimed.
     """
 
     role = Role.LEARNER

@@ -136,7 +136,7 @@ def test_no_commit_has_a_workers_sample_after_the_report_of_its_suspicion(reconc
             commit_part(logs)
         logs.host.apply(commands.CommitBatch(CommittedBatch(logs.request.batch_id, (), 0)))
         logs.follow_root()
-        request = logs.cell.create_seal_request(logs.cell.claim_samples()[0])
+        request = logs.cell.create_seal_request(logs.request.sample_ids)
         sample_ids = logs.cell.apply(commands.PrepareBatch(request)).sample_ids
         assert sample_ids == [logs.leases[1].sample_id]
     else:

@@ -33,7 +33,7 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         follow_root(state, view)
     for batch_id in update.refused_batch_ids:
         if batch_id in state.batches.prepared_batches:
-            abort_batch(state, batch_id)
+            abort_batch(state, batch_id, keeps_claims=True)
     state.backup_count = max(state.backup_count, update.backup_count)
     if update.manifest is not None and update.revision > state.manifest_revision:
         state.manifest, state.manifest_revision = update.manifest, update.revision

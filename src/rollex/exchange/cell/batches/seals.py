@@ -182,12 +182,13 @@ def consume_committed_samples(state: CellState, limit: int) -> bool:
     return bool(offsets)
 
 
-def abort_batch(state: CellState, batch_id: BatchId) -> None:
+def abort_batch(state: CellState, batch_id: BatchId, *, keeps_claims: bool = False) -> None:
+    """With `keeps_claims`, the rank can seal the unaffected samples again without reading them."""
     for sample in state.samples.find_all(state.batches.prepared_batches.pop(batch_id).sample_ids):
         action = state.batches.prepared_ids.pop(sample.sample_id)
         discard_unsealed_first_part(state, state.get_group(sample.task_id))
         match action:
-            case AbortAction.RELEASE:
+            case AbortAction.RELEASE if not keeps_claims:
                 verify_samples(state, [sample])
             case AbortAction.AUDIT:
                 start_audit(state, sample, AuditKind.PROBATION)
@@ -199,7 +200,7 @@ def abort_batch(state: CellState, batch_id: BatchId) -> None:
 def release_samples(state: CellState, command: ReleaseSamples) -> None:
     check_epoch(state, command.epoch)
     if command.batch_id in state.batches.prepared_batches:
-        abort_batch(state, command.batch_id)
+        abort_batch(state, command.batch_id, keeps_claims=True)
     verify_samples(state, list_claimed_samples(state, [*dict.fromkeys(command.sample_ids)]))
 
 
