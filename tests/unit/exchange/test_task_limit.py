@@ -111,6 +111,23 @@ def test_shortfall_raises_the_limit_except_in_the_first_step(step_count, expecte
     assert harness.state.scheduling.task_limit == expected_limit
 
 
+@pytest.mark.parametrize(("waiting_count", "expected_limit"), [(0, 26), (4, 22), (8, 20)])
+def test_samples_that_begin_to_wait_for_their_groups_are_no_shortfall(
+    waiting_count, expected_limit
+):
+    harness = Harness(group_size=2, max_batch_samples=8)
+    volunteer = harness.add_volunteer()
+    leases = [volunteer.take_lease() for _ in range(20)]
+    for delivered_leases in (leases[:2], leases[2:4] + leases[4::2][:waiting_count]):
+        harness.add_volunteer().request_grant(32)
+        for lease in delivered_leases:
+            volunteer.submit(lease)
+        harness.verify_all()
+        assert len(harness.consume()) == 2
+        harness.publish()
+    assert harness.state.scheduling.task_limit == expected_limit
+
+
 @pytest.mark.parametrize(("total_count", "expected_limit"), [(8, 160), (16, 80), (64, 40)])
 def test_cells_divide_the_initial_limit_by_their_shares_of_a_step(total_count, expected_limit):
     harness = Harness(max_batch_samples=64, max_lag=4)

@@ -8,9 +8,14 @@ from rollex.exchange.cell.batches.seals import resolve_batches
 from rollex.exchange.cell.batches.signal_gaps import end_signal_step
 from rollex.exchange.cell.batches.state import OpenStep
 from rollex.exchange.cell.scheduling.admission import update_pace
+from rollex.exchange.cell.scheduling.deadlines import scan_deadlines
 from rollex.exchange.cell.scheduling.leases import expire_context_only_samples
 from rollex.exchange.cell.scheduling.losses import decay_worker_errors
-from rollex.exchange.cell.scheduling.task_limit import count_backlog, reset_task_limit
+from rollex.exchange.cell.scheduling.task_limit import (
+    count_backlog,
+    count_unsealed_samples,
+    reset_task_limit,
+)
 from rollex.exchange.cell.scheduling.tasks import trim_group_flags
 from rollex.exchange.cell.state import CellState, GroupTemplate, get_run
 from rollex.exchange.cell.verification.checks import list_audit_versions, list_rescore_versions
@@ -74,6 +79,7 @@ def _follow_learner(state: CellState, view: RootView) -> None:
         reset_task_limit(state)
     if has_new_settings or has_new_version:
         _advance_window(state, view)
+        scan_deadlines(state)
     if view.epoch > state.epoch:
         release_claims(state)
     state.epoch, state.cell_count = view.epoch, view.cell_count
@@ -94,6 +100,7 @@ def _end_step(state: CellState, view: RootView) -> None:
     record_history(state)
     state.scheduling.final_seal_at_ms = state.time_ms - view.seal_to_publication_ms
     state.batches.step.initial_backlog = count_backlog(state)
+    state.scheduling.initial_unsealed_count = count_unsealed_samples(state)
     _follow_checkpoint(state, view)
 
 

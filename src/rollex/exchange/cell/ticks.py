@@ -5,6 +5,7 @@ from rollex.exchange.cell.batches import seals
 from rollex.exchange.cell.retention import archive, compaction
 from rollex.exchange.cell.scheduling import (
     admission,
+    deadlines,
     leases,
     offers,
     reclamation,
@@ -39,6 +40,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     blocked.release_blocked_workers(state)
     delays.update_delays(state)
     offers.update_unassignable_tasks(state)
+    deadlines.scan_deadlines_if_due(state)
     if not seals.is_seal_burst(state):
         has_more_work |= seals.consume_committed_samples(state, limit)
         has_more_work |= archive.release_covered_batches(state, limit)

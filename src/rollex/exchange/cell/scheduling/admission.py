@@ -8,6 +8,7 @@ from rollex.exchange.cell.retention.disk_space import (
     estimate_step_bytes,
     get_blob_limit_bytes,
 )
+from rollex.exchange.cell.scheduling.deadlines import count_excess_due_samples
 from rollex.exchange.cell.scheduling.task_limit import (
     adapt_task_limit,
     count_active_tasks,
@@ -42,8 +43,12 @@ def find_admission_block(state: CellState) -> WaitReason | None:
 
 
 def count_excess_waiting_samples(state: CellState) -> float:
-    """Return how many samples of incomplete groups must be consumed now to save disk space."""
+    """Return how many samples of incomplete groups must be consumed now.
+
+    They would take too much disk space, or go stale before a later step has room for them.
+    """
     waiting_count = state.state_counts[VERIFIED] - state.batches.complete_sample_count
+    due_count = min(waiting_count, count_excess_due_samples(state))
     blob_limit_bytes = get_blob_limit_bytes(state.settings)
     limit_bytes = blob_limit_bytes * _WAITING_SHARE_OF_BLOBS
     # They keep the released payloads of their bundles, which get an equal share of their own.
@@ -51,7 +56,7 @@ def count_excess_waiting_samples(state: CellState) -> float:
     excess_bytes = state.blobs.unused_bytes - limit_bytes
     if excess_bytes > 0 and _estimate_free_bytes_after_step(state) < blob_limit_bytes / 2:
         limit_bytes = max(0, limit_bytes - excess_bytes)
-    return waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size)
+    return max(due_count, waiting_count - limit_bytes / max(1.0, state.retention.mean_payload_size))
 
 
 def enforce_retention(state: CellState, limit: int) -> bool:

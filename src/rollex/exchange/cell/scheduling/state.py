@@ -218,3 +218,10 @@ class SchedulingState(Struct):
     # and IDs of the others. An entry is void if the group's `opened_at_ms` differs.
     offered_group_ids: IdSet = {}
     offer_times: list[tuple[int, int]] = []
+
+    # The samples that the open step must take, those that it has consumed included, or 0 if the
+    # later steps have room for all. See `scan_deadlines`.
+    due_sample_count: int = 0
+    next_deadline_scan_ms: int = 0
+    # The acknowledged samples that were not sealed when the open step began.
+    initial_unsealed_count: int = 0

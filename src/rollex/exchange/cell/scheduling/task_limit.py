@@ -8,7 +8,7 @@ journal/capacity-loss.md).
 
 import math
 
-from rollex.exchange.cell.lifecycle import CLAIMED, CONSUMED
+from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, CONSUMED
 from rollex.exchange.cell.scheduling.state import Session
 from rollex.exchange.cell.state import CellState
 
@@ -73,6 +73,11 @@ def count_backlog(state: CellState) -> int:
         + state.state_counts[CLAIMED]
         - len(state.batches.prepared_ids)
     )
+
+
+def count_unsealed_samples(state: CellState) -> int:
+    """Unlike the backlog, it includes the samples that wait for a check or for their groups."""
+    return sum(state.state_counts[ACKNOWLEDGED:CONSUMED]) - len(state.batches.prepared_ids)
 
 
 def record_backlog(state: CellState) -> None:
@@ -142,7 +147,11 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
         # lag in proportion. So only its unused capacity passes the initial limit.
         increase = correction + max(0, -spare_count)
         limit += max(0, min(increase, _compute_initial_limit(state) - limit))
-        limit += max(0, consumed_count / fill - consumed_count)
+        # Samples that were delivered in this step and still wait are supply for the next ones.
+        added_count = max(
+            0, count_unsealed_samples(state) - state.scheduling.initial_unsealed_count
+        )
+        limit += max(0, consumed_count / fill - consumed_count - added_count)
     if state.version > 0 and step.is_limited:
         used_limit = min(limit, count_active_tasks(state) + consumed_count)
         limit = max(limit, _add_missed_tasks(state, used_limit))
