@@ -133,6 +133,8 @@ class LearnerClient(LoopOwner):
         self._versions = VersionChain(ledger, self._source, self._publisher)
         self._buffer: ClaimBuffer | None = None
         self._seal_sequences = itertools.count()
+        # Set for a call of `seal_batch` that may prepare the batches after its own.
+        self._seal_planner: StepPlanner | None = None
         self._comparison = GroupComparison()
         # For each resumed step after `step`. See `Resumption`.
         self._seal_counts: dict[int, int] = {}
@@ -255,21 +257,18 @@ class LearnerClient(LoopOwner):
             sample_count,
             time.monotonic() - started_at,
         )
-        while not self.is_replaying:
-            if seal := self._seal_queue.take_seal():
-                batch = await self._finish_seal(seal, planner)
-            elif (claim := await self._wait_for_samples(planner.take_claim())) is None:
-                return
-            elif not (claim.samples or claim.unreadable_sample_ids):
-                continue
-            elif screen:
-                batch = await self.seal_batch(claim, await asyncio.to_thread(screen, claim.samples))
-            else:
-                batch = await self._seal_claim(claim, (), planner)
-            planner.record_seal(len(batch.samples))
-            if batch.samples:
-                with self._seal_queue.time_trainer():
-                    yield batch
+        queue = self._seal_queue
+        while not self.is_replaying and (
+            claim := queue.get_first_claim() or await self._wait_for_samples(planner.take_claim())
+        ):
+            if claim.samples or claim.unreadable_sample_ids:
+                withheld_ids = await asyncio.to_thread(screen, claim.samples) if screen else ()
+                self._seal_planner = None if screen else planner
+                batch = await self.seal_batch(claim, withheld_ids)
+                planner.record_seal(len(batch.samples))
+                if batch.samples:
+                    with queue.time_trainer():
+                        yield batch
 
     @iterate_on_own_loop
     async def read_sealed_batches(self) -> AsyncIterator[Batch]:
@@ -317,7 +316,25 @@ class LearnerClient(LoopOwner):
         So is one whose log-probabilities contradict those of its group. A rank's seals must not
         overlap each other or `publish_version`.
         """
-        return await self._seal_claim(claim, withheld_sample_ids, None)
+        self._get_buffer()
+        planner, self._seal_planner = self._seal_planner, None
+        if seal := self._seal_queue.take_seal(claim):
+            return await self._finish_seal(seal, planner)
+        batches = self._batches
+        self._versions.record_training(self.step)
+        if claim.sealed_batch:
+            return batches.deliver_claimed_batch(claim.sealed_batch)
+        if await batches.must_defer_seal():
+            # The claim was taken ahead, in an earlier step. Its samples go to later claims.
+            self._get_buffer().restore_claim(claim)
+            return Batch(self.step, batches.seal_count, [], {})
+        if self.is_replaying:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"step {self.step} is published, and takes no new samples; while is_replaying, "
+                "train only on read_sealed_batches()",
+            )
+        return await self._finish_seal(self._create_seal(claim, withheld_sample_ids), planner)
 
     @run_on_own_loop
     async def publish_version(self, state: TrainerState | None) -> int:
@@ -467,26 +484,6 @@ class LearnerClient(LoopOwner):
         """The trainer may have left the loop over `stream_batches`."""
         self._get_buffer()
         self._seal_queue.abort_seals()
-
-    async def _seal_claim(
-        self, claim: Claim, withheld_sample_ids: Iterable[int], planner: StepPlanner | None
-    ) -> Batch:
-        self._get_buffer()
-        batches = self._batches
-        self._versions.record_training(self.step)
-        if claim.sealed_batch:
-            return batches.deliver_claimed_batch(claim.sealed_batch)
-        if await batches.must_defer_seal():
-            # The claim was taken ahead, in an earlier step. Its samples go to later claims.
-            self._get_buffer().restore_claim(claim)
-            return Batch(self.step, batches.seal_count, [], {})
-        if self.is_replaying:
-            raise RefusedError(
-                Reason.CONFLICT,
-                f"step {self.step} is published, and takes no new samples; while is_replaying, "
-                "train only on read_sealed_batches()",
-            )
-        return await self._finish_seal(self._create_seal(claim, withheld_sample_ids), planner)
 
     def _create_seal(self, claim: Claim, withheld_sample_ids: Iterable[int]) -> PendingSeal:
         by_id = {sample.record.sample_id: sample for sample in claim.samples}

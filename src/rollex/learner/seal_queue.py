@@ -50,8 +50,11 @@ class SealQueue:
         self._supply.prepare_batch(seal.request)
         self._seals.append(seal)
 
-    def take_seal(self) -> PendingSeal | None:
-        return self._seals.popleft() if self._seals else None
+    def get_first_claim(self) -> Claim | None:
+        return self._seals[0].claim if self._seals else None
+
+    def take_seal(self, claim: Claim) -> PendingSeal | None:
+        return self._seals.popleft() if claim is self.get_first_claim() else None
 
     def abort_seals(self) -> None:
         """Their samples go to later claims."""

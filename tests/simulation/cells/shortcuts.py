@@ -14,7 +14,7 @@ SHORTCUTS = {
         PlantedBug(root_batches.check_open_step, "check_epoch(state, batch_id.epoch)", ""),
     ],
     "prepare_in_any_step": [
-        PlantedBug(seals.prepare_batch, "batch_id.step != state.version", "False"),
+        PlantedBug(seals._prepare_groups, "batch_id.step != state.version", "False"),
         PlantedBug(MultiCellSupply.wait_for_cells, "link.index not in current_indexes", "False"),
     ],
     "abort_ignores_a_ban": [PLANTED_BUGS["abort_ignores_a_ban"]],
@@ -26,7 +26,7 @@ SHORTCUTS = {
             "sample.state is CLAIMED and sample.sample_id not in state.batches.prepared_ids",
         ),
         PlantedBug(
-            seals.prepare_batch,
+            seals._prepare_groups,
             "    if known :=",
             "    for key, old in [*state.batches.prepared_batches.items()][:1]:\n"
             "        if key.epoch < batch_id.epoch:\n"
