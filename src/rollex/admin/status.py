@@ -22,6 +22,7 @@ from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, RECENT_SUSPENSION_MS
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.merging import merge_statuses
+from rollex.protocol.operations import IntakeStage
 from rollex.protocol.queries import (
     GetRun,
     GetStatus,
@@ -37,6 +38,12 @@ R = TypeVar("R")
 
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
+_STAGE_NAMES = {
+    IntakeStage.GATEWAYS: "gateways",
+    IntakeStage.STORES: "blob stores",
+    IntakeStage.LEDGER: "ledger leader",
+    IntakeStage.FOLLOWERS: "ledger followers",
+}
 
 
 class CellStatus(Struct):
@@ -162,9 +169,9 @@ class ClusterStatus(Struct):
     @property
     def overload_problem(self) -> str | None:
         problems = (
-            self._name_cell(index, f"the ledger is overloaded, and answers after {latency_s:.0f} s")
+            self._name_cell(index, problem)
             for index, cell in enumerate(self.cells)
-            if cell.run is not None and (latency_s := cell.overload_latency_s) is not None
+            for problem in _list_overload_problems(cell)
         )
         return "; ".join(problems) or None
 
@@ -309,6 +316,13 @@ async def trust_disks(ledger: LedgerClient) -> CellStatus:
 async def start_empty(ledger: LedgerClient) -> CellStatus:
     """Like `trust_disks`, for `LedgerClient.start_empty`."""
     return CellStatus(None, await ledger.start_empty(), _describe_refusals(ledger))
+
+
+def _list_overload_problems(cell: CellStatus) -> Iterator[str]:
+    if cell.run is not None and cell.overload_latency_s is not None:
+        yield f"the ledger is overloaded, and answers after {cell.overload_latency_s:.0f} s"
+    if cell.run is not None and cell.run.slow_stage is not None:
+        yield f"leases follow the rate of the overloaded {_STAGE_NAMES[cell.run.slow_stage]}"
 
 
 def _list_redundancy_problems(cell: CellStatus) -> Iterator[str]:

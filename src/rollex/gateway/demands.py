@@ -37,6 +37,8 @@ _UNMEASURED_SPEED_FACTOR = 3
 # One in this many turns of the probation list goes by arrival, so that no session waits forever.
 _ARRIVAL_TURN_INTERVAL = 8
 _RECENT_DELIVERY_COUNT = 1024
+# A demand may ask for far more leases than it gets, and must not delay the next turn by that.
+_MAX_DELIVERIES_PER_TURN = 4
 
 
 class WaitingList:
@@ -79,6 +81,16 @@ class AdmissionList(WaitingList):
     def __init__(self) -> None:
         super().__init__()
         self.deliverers: deque[DemandTracker] = deque(maxlen=_RECENT_DELIVERY_COUNT)
+        # The deliveries for which no waiting demand has asked for a lease yet.
+        self._delivery_credit = 0
+
+    def record_delivery(self, deliverer: "DemandTracker") -> None:
+        """Under the intake budget a delivery pays for a lease, which probes would find too late."""
+        self.deliverers.append(deliverer)
+        if self.reason is WaitReason.SERVERS_BUSY and self.trackers:
+            self._delivery_credit += 1
+            if self._delivery_credit > 0:
+                self._delivery_credit -= next(iter(self.trackers)).request_leases()
 
     async def offer_reopened_tasks(self) -> None:
         """Draw waiting demands, doubling their number while all are served."""
@@ -128,6 +140,7 @@ class WaitingLists:
             WaitReason.LEARNER_BUSY: self.admission,
             WaitReason.VERIFIERS_BUSY: self.admission,
             WaitReason.DISK_FULL: self.admission,
+            WaitReason.SERVERS_BUSY: self.admission,
             WaitReason.AUDIT_QUEUE: self.audit,
             WaitReason.PROBATION_QUEUE: self.probation,
         }
@@ -206,7 +219,7 @@ class DemandTracker:
 
     def record_delivery(self, token_count: int) -> None:
         self.meter.record_delivery(token_count)
-        self._waiting_lists.admission.deliverers.append(self)
+        self._waiting_lists.admission.record_delivery(self)
 
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
@@ -231,6 +244,14 @@ class DemandTracker:
         request.is_drawn = is_drawn
         self._submit_request(request, [], is_reply=False, is_served=is_served)
         return await is_served
+
+    def request_leases(self) -> int:
+        """Take the demand's turn without waiting for the result. Return its share of deliveries."""
+        self._join_list(self._waiting_list)
+        if self._channel.is_closed or self._updater.is_shedding_leases:
+            return 1
+        self._submit_request(self._build_request(self._demand.count), [], is_reply=False)
+        return min(self._demand.count, _MAX_DELIVERIES_PER_TURN)
 
     def close(self) -> None:
         """A grant that is still in flight must not put this back on a list."""
@@ -272,7 +293,9 @@ class DemandTracker:
             reason = self._paced_reason
             if reason is not None and not self._updater.draw_retry(reason, self._heartbeat_gap_s):
                 return 0
-            if admission.trackers or self._updater.is_shedding_leases:
+            if is_shedding := self._updater.is_shedding_leases:
+                admission.reason = WaitReason.SERVERS_BUSY
+            if is_shedding or admission.trackers:
                 self._join_list(admission)
         return count if self._waiting_list is None else 0
 

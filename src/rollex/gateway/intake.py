@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple, TypeAlias
@@ -9,6 +10,8 @@ from typing import NamedTuple, TypeAlias
 from prometheus_client import Histogram
 
 from rollex.gateway.calls import CallTracker
+from rollex.gateway.overload import MAX_LAG_S
+from rollex.gateway.reveal_window import RevealWindow
 from rollex.gateway.write_interval import WriteInterval
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
@@ -20,6 +23,9 @@ from rollex.protocol.messages import Refusal
 from rollex.protocol.operations import (
     AttachSession,
     BundleResult,
+    CheckCommit,
+    IntakeDelay,
+    IntakeStage,
     Operation,
     OperationResult,
     ReleaseLeases,
@@ -53,6 +59,11 @@ _MAX_QUEUED_OPERATIONS = 100_000
 _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
 _SHEDDING_SHARE = 0.25
+# They are also shed after this long without the result of a reveal, and while the process's delay
+# exceeds twice the cell's by this much. The cell's intake budget controls a delay that all share.
+_SHEDDING_STALL_S, _SHEDDING_DELAY_S = 10.0, 2.0
+# The cell's delay arrives some measurements later.
+_SHEDDING_MEASUREMENT_COUNT = 4
 _UNREACHABLE_AFTER_S = 2.0
 
 _STAGE_SECONDS = Histogram(
@@ -68,6 +79,8 @@ class _PendingReveal(NamedTuple):
     payload: bytes
     on_result: OnResult
     is_retry: bool
+    # When it took its slot of the window.
+    started_at: float = 0.0
 
 
 class IntakeQueue:
@@ -87,11 +100,16 @@ class IntakeQueue:
             _WRITE_INTERVALS_PER_COMMAND * interval_s,
         )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
+        self._window = RevealWindow()
+        self._waiting_reveals: deque[_PendingReveal] = deque()
+        self._slow_measurement_count = 0
         self._payload_bytes = 0
         self._write_limit_bytes: float = _MAX_BYTES_PER_WRITE
         self._is_submitting_in_order = False
         # An operation may be changed until this changes.
         self.command_count = 0
+        # As the ledger last gave them.
+        self.cell_delay_s, self.min_context_version = 0.0, 0
         self.ledger_calls = CallTracker(_STAGE_SECONDS.labels("ledger"))
         self.store_calls = CallTracker(_STAGE_SECONDS.labels("store"))
 
@@ -101,7 +119,27 @@ class IntakeQueue:
 
     @property
     def is_shedding_leases(self) -> bool:
-        return self._get_load() >= _SHEDDING_SHARE
+        return (
+            self._get_load() >= _SHEDDING_SHARE
+            or self._slow_measurement_count >= _SHEDDING_MEASUREMENT_COUNT
+            or self._window.get_stall_s(_get_loop_time()) >= _SHEDDING_STALL_S
+        )
+
+    def measure_delay(self, loop_lag_s: float) -> IntakeDelay | None:
+        """Return the reveals' queueing delay since the last call, or None if there was none."""
+        delay_s = self._window.measure_delay_s(now := _get_loop_time())
+        if delay_s is None or delay_s < 2 * self.cell_delay_s + _SHEDDING_DELAY_S:
+            self._slow_measurement_count = 0
+        elif self._window.get_stall_s(now) < _SHEDDING_DELAY_S:
+            self._slow_measurement_count += 1
+        if delay_s is None:
+            return None
+        stage = IntakeStage.LEDGER
+        if loop_lag_s > MAX_LAG_S:
+            stage = IntakeStage.GATEWAYS
+        elif self.store_calls.get_latency_s() > self.ledger_calls.get_latency_s():
+            stage = IntakeStage.STORES
+        return IntakeDelay(round(1000 * delay_s), stage)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -122,9 +160,30 @@ class IntakeQueue:
     ) -> None:
         """Make `payload` durable on two stores, then submit `sample` with their receipts."""
         self._payload_bytes += len(payload)
-        is_batch_ready = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
-        reveal = _PendingReveal(sample, payload, on_result, is_retry)
-        self._reveals.add_item(reveal, is_urgent=is_batch_ready)
+        self._waiting_reveals.append(_PendingReveal(sample, payload, on_result, is_retry))
+        self._window.add_reveal(now := _get_loop_time())
+        self._start_reveals(now)
+
+    def _start_reveals(self, now: float) -> None:
+        for _ in range(self._window.take_slots(len(self._waiting_reveals))):
+            sample, payload, on_result, is_retry, _ = self._waiting_reveals.popleft()
+            reveal = _PendingReveal(sample, payload, on_result, is_retry, now)
+            if sample.commit.version >= self.min_context_version:
+                is_batch_ready = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
+                self._reveals.add_item(reveal, is_urgent=is_batch_ready)
+            else:
+                operation = CheckCommit(sample.worker_id, sample.commit)
+                self.submit_operation(operation, partial(self._finish_stale_check, reveal))
+
+    def _finish_stale_check(self, reveal: _PendingReveal, result: OperationResult) -> None:
+        """A stale payload is written only if the ledger may accept it, as when it is a repeat."""
+        if isinstance(result, Refusal):
+            self._window.release_slots(1)
+            self._payload_bytes -= len(reveal.payload)
+            reveal.on_result(result)
+            self._start_reveals(_get_loop_time())
+        else:
+            self._reveals.add_item(reveal)
 
     def _get_load(self) -> float:
         return max(
@@ -153,7 +212,9 @@ class IntakeQueue:
         ]
         limit_bytes, started_at = self._write_limit_bytes, time.monotonic()
         upload = await self.store_calls.track_call(self._blobs.put_blobs(blobs, digests=digests))
-        self._write_limit_bytes = _scale_write_limit(limit_bytes, time.monotonic() - started_at)
+        if (duration_s := time.monotonic() - started_at) > _MAX_WRITE_DURATION_S:
+            limit_bytes = min(limit_bytes, sum(map(len, blobs)))
+        self._write_limit_bytes = _scale_write_limit(limit_bytes, duration_s)
         stored: list[_PendingOperation] = []
         for bundle, digest in zip(bundles, digests, strict=True):
             samples = [reveal.sample for reveal in bundle]
@@ -171,7 +232,9 @@ class IntakeQueue:
             for reveal in reveals:
                 self._reveals.add_item(reveal)
             return
-        for index, (_, payload, on_result, _) in enumerate(reveals):
+        self._window.record_result(len(reveals), reveals[0].started_at, now := _get_loop_time())
+        self._start_reveals(now)
+        for index, (_, payload, on_result, _, _) in enumerate(reveals):
             self._payload_bytes -= len(payload)
             if not isinstance(result, BundleResult):
                 on_result(result)
@@ -192,6 +255,10 @@ class IntakeQueue:
         results = await self.ledger_calls.track_call(call)
         for (_, on_result), result in zip(batch, results, strict=True):
             on_result(result)
+
+
+def _get_loop_time() -> float:
+    return asyncio.get_running_loop().time()
 
 
 def _count_fitting_reveals(reveals: list[_PendingReveal], limit_bytes: float) -> int:

@@ -204,6 +204,7 @@ class _Gateway:
         )
         context.signed_run, context.largest_max_tokens = signed_run, view.largest_max_tokens
         context.fresh_versions = range(view.manifest.min_context_version, view.manifest.version + 1)
+        self._intake.min_context_version = view.manifest.min_context_version
         context.has_volunteer_checks = view.settings.verification.has_volunteer_checks
         context.announcement = msgspec.msgpack.encode(Announcement(signed_manifest))
         workers = sorted(self._attached.items(), key=lambda item: -item[1].value)

@@ -17,6 +17,7 @@ from rollex.gateway.intake import IntakeQueue
 from rollex.protocol.limits import GATEWAY_RENEWAL_INTERVAL_S, MISSED_HEARTBEAT_S
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.operations import (
+    IntakeDelay,
     OperationResult,
     SessionUpdates,
     UpdateSessions,
@@ -62,6 +63,7 @@ class SessionUpdater:
         # Since those were computed.
         self.served_retry_counts = Counter[WaitReason]()
         self._intake = intake
+        self._intake_delay: IntakeDelay | None = None
         # The newest operation. It takes more records until the intake starts its next command.
         self._operation = UpdateSessions(1 + secrets.randbits(62), 0)
         self._command_count = -1
@@ -79,7 +81,9 @@ class SessionUpdater:
 
     async def run(self) -> None:
         while True:
+            due_at = self.get_time() + GATEWAY_RENEWAL_INTERVAL_S
             await asyncio.sleep(GATEWAY_RENEWAL_INTERVAL_S)
+            self._intake_delay = self._intake.measure_delay(loop_lag_s=self.get_time() - due_at)
             self.renew_sessions()
 
     def join_operation(self, on_result: OnResult, segment_count: int = 0) -> UpdateSessions:
@@ -116,7 +120,9 @@ class SessionUpdater:
         # During an outage, renewals would only fill the queue.
         if sessions and (not self._unanswered_count or self.is_ledger_reachable):
             counts = Counter([each.version for each in sessions])
-            self._open_operation().version_counts = {
+            operation = self._open_operation()
+            operation.intake_delay = self._intake_delay
+            operation.version_counts = {
                 version: count for version, count in counts.items() if version is not None
             }
 
@@ -136,6 +142,7 @@ class SessionUpdater:
             raise TypeError(f"the ledger answered UpdateSessions with {result}")
         self._unanswered_count -= 1
         self.latest_version = result.latest_version
+        self._intake.cell_delay_s = result.intake_delay_ms / 1000
         if result.is_reset:
             self.watched.clear()
         for on_result in callbacks:

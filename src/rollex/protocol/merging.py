@@ -40,6 +40,7 @@ def merge_statuses(statuses: Sequence[Status]) -> Status:
     merged.are_newcomers_limited = any(status.are_newcomers_limited for status in statuses)
     merged.are_samples_skipped = all(status.are_samples_skipped for status in statuses)
     merged.is_payload_loss_recent = any(status.is_payload_loss_recent for status in statuses)
+    merged.slow_stage = next((each.slow_stage for each in statuses if each.slow_stage), None)
     merged.is_draining = any(status.is_draining for status in statuses)
     free_bytes = [status.free_bytes for status in statuses if status.free_bytes is not None]
     merged.free_bytes = min(free_bytes, default=None)

@@ -215,6 +215,7 @@ class WaitReason(StrEnum):
     OLD_VERSION = "old_version"
     THROTTLED = "throttled"
     NEEDS_TOOLS = "needs_tools"
+    SERVERS_BUSY = "servers_busy"
     # Never sent. A worker reads a reason of a later release as this one.
     OTHER = "other"
 

@@ -1,5 +1,6 @@
 """The worker requests that a gateway batches into one `Intake` command, and their results."""
 
+from enum import StrEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -58,6 +59,22 @@ Extension = tuple[int, int, Annotated[tuple[Segment, ...], Meta(min_length=1)]]
 Increment = tuple[int, Natural, int]
 
 
+class IntakeStage(StrEnum):
+    """A stage between a reveal and its acknowledgement, or the followers that apply it later."""
+
+    GATEWAYS = "gateways"
+    STORES = "stores"
+    LEDGER = "ledger"
+    FOLLOWERS = "followers"
+
+
+class IntakeDelay(Struct, array_like=True, frozen=True, order=True, gc=False):
+    """How long reveals wait in queues, and the stage that causes most of that."""
+
+    delay_ms: Natural
+    stage: IntakeStage
+
+
 class UpdateSessions(_Operation):
     """The demands that one gateway process has collected. Gives `SessionUpdates`.
 
@@ -74,6 +91,8 @@ class UpdateSessions(_Operation):
     silences: list[tuple[int, Natural]] = []
     # The watched sessions by the version that their workers hold. None if it is not counted anew.
     version_counts: dict[int, int] | None = None
+    # It is measured with `version_counts`. None if the process had no reveal.
+    intake_delay: IntakeDelay | None = None
 
 
 class SessionUpdates(Struct, tag=True, array_like=True, gc=False):
@@ -90,6 +109,8 @@ class SessionUpdates(Struct, tag=True, array_like=True, gc=False):
     is_reset: bool
     # The sessions whose watch has ended for any other cause. A request returns the cause.
     unwatched_ids: list[int]
+    # The queueing delay that the cell's gateway processes share.
+    intake_delay_ms: int = 0
 
 
 class CheckCommit(_Operation):

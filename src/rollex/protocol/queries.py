@@ -13,6 +13,7 @@ from rollex.protocol.history import HistoryPoint
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, Natural
 from rollex.protocol.manifests import Artifact, Manifest, StoredFile
 from rollex.protocol.messages import Credit, Refusal, WaitReason
+from rollex.protocol.operations import IntakeStage
 from rollex.protocol.records import (
     Account,
     Ban,
@@ -214,6 +215,8 @@ class Status(Struct):
     lost_payload_count: int = 0
     # Whether the last of them was within `LOST_PAYLOAD_REPORT_MS`.
     is_payload_loss_recent: bool = False
+    # The stage whose rate limits the leases.
+    slow_stage: IntakeStage | None = None
     # Only in cell 0. Unlike a manifest, it has the notice between two runs too.
     releases: ReleaseNotice | None = None
 

@@ -41,6 +41,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
     WaitReason.PROBATION_QUEUE: "waiting for the verifiers, which check most work of new machines",
     WaitReason.AUDIT_QUEUE: "waiting for the verifiers, while this machine still earns trust",
     WaitReason.DISK_FULL: "waiting for the operator's servers, which are out of disk space",
+    WaitReason.SERVERS_BUSY: "waiting for the operator's servers, which are at their capacity",
     WaitReason.OTHER: "waiting, for a reason that a later release of rollex can show",
     WaitReason.OLD_VERSION: "waiting for newer weights",
     WaitReason.THROTTLED: "waiting: this machine is at its limit of unfinished leases",

@@ -40,10 +40,9 @@ async def run_intake(ledger, blobs):
 
 def submit_reveals(intake, count):
     for _ in range(count):
-        intake.submit_reveal(Mock(), bytes(100), Mock())
+        intake.submit_reveal(Mock(commit=Mock(version=0)), bytes(100), Mock())
 
 
-@mark_known_issue("leases are shed by the bytes of the gateway's queue, and not by its age")
 async def test_leases_are_shed_while_payloads_wait_longer_than_a_version_window(advance_clock):
     blobs = Mock(put_blobs=AsyncMock(side_effect=wait_forever))
     async with run_intake(Mock(), blobs) as intake:
@@ -54,7 +53,6 @@ async def test_leases_are_shed_while_payloads_wait_longer_than_a_version_window(
         assert intake.is_shedding_leases
 
 
-@mark_known_issue("a gateway process has more reveals in flight than a rank has samples in a seal")
 async def test_reveals_leave_a_slow_ledger_time_for_seals(advance_clock):
     ledger, blobs = Mock(submit=AsyncMock(side_effect=wait_forever)), AsyncMock()
     async with run_intake(ledger, blobs) as intake:

@@ -28,6 +28,7 @@ _IDLE_USES: dict[IdleReason | WaitReason | None, SlotUse] = {
     WaitReason.PROBATION_QUEUE: SlotUse.PROBATION_QUEUE,
     WaitReason.AUDIT_QUEUE: SlotUse.PROBATION_QUEUE,
     WaitReason.DISK_FULL: SlotUse.DISK_FULL,
+    WaitReason.SERVERS_BUSY: SlotUse.SERVERS_BUSY,
     WaitReason.THROTTLED: SlotUse.THROTTLED,
 }
 

@@ -33,6 +33,7 @@ class SlotUse(StrEnum):
     VERIFIERS_BUSY = "verifiers_busy"
     PROBATION_QUEUE = "probation_queue"
     DISK_FULL = "disk_full"
+    SERVERS_BUSY = "servers_busy"
     THROTTLED = "throttled"
     OUTBOX_FULL = "outbox_full"
     FAILURE_BACKOFF = "failure_backoff"

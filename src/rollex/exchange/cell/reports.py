@@ -8,6 +8,7 @@ from rollex.exchange.cell.batches.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.retention.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.cell.scheduling.demands import list_leasable_versions
+from rollex.exchange.cell.scheduling.intake_budget import find_slow_stage
 from rollex.exchange.cell.scheduling.watches import count_sessions_by_version
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.assignments import count_blocked_checks
@@ -90,6 +91,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         is_draining=state.time_ms < state.drain_end_ms,
         rescore_pool=describe_pool(state, False),
         audit_pool=describe_pool(state, True),
+        slow_stage=find_slow_stage(state),
         are_newcomers_limited=compute_probation_capacity(state) == 0,
     )
 

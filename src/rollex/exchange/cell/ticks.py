@@ -6,6 +6,7 @@ from rollex.exchange.cell.retention import archive, compaction
 from rollex.exchange.cell.scheduling import (
     admission,
     deadlines,
+    intake_budget,
     leases,
     offers,
     reclamation,
@@ -30,6 +31,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= leases.expire_overdue_leases(state, 2 * limit)
     has_more_work |= reclamation.mark_late_leases(state, 2 * limit)
     shares.advance_period(state)
+    intake_budget.update_intake_budget(state, command)
     tasks.renew_reissue_delay_bound(state)
     volunteer_checks.cancel_overdue_volunteer_checks(state, limit)
     enrollment_pacing.drop_paid_debt(state)

@@ -9,6 +9,7 @@ from rollex.exchange.cell.retention.disk_space import (
     get_blob_limit_bytes,
 )
 from rollex.exchange.cell.scheduling.deadlines import count_excess_due_samples
+from rollex.exchange.cell.scheduling.intake_budget import is_intake_budget_spent
 from rollex.exchange.cell.scheduling.task_limit import (
     adapt_task_limit,
     count_active_tasks,
@@ -28,6 +29,8 @@ def find_admission_block(state: CellState) -> WaitReason | None:
     # A cell that has only some of the root's problem weights could draw a problem of weight 0.
     if state.problem_weights.sequence < state.root_weight_sequence:
         return WaitReason.LEARNER_BUSY
+    if is_intake_budget_spent(state):
+        return WaitReason.SERVERS_BUSY
     # The limit is this cell's share of a step, and no other cell may be left to supply the rest.
     if is_task_limit_reached(state) and not (
         is_step_overdue(state) and _is_step_short_of_tasks(state)

@@ -50,7 +50,10 @@ def update_sessions(state: CellState, operation: UpdateSessions) -> SessionUpdat
     secrets = extend_reservations(state, operation.extensions)
     refused_indexes = apply_increments(state, operation.increments)
     unwatched_ids, gateway.unwatched_ids = [*gateway.unwatched_ids], {}
-    return SessionUpdates(grants, secrets, refused_indexes, state.version, is_reset, unwatched_ids)
+    delay_ms = state.scheduling.intake.delay_ms
+    return SessionUpdates(
+        grants, secrets, refused_indexes, state.version, is_reset, unwatched_ids, delay_ms
+    )
 
 
 def list_leasable_versions(state: CellState) -> range:
@@ -226,6 +229,9 @@ class _Scheduler:
         state, offer = self._state, self._offer
         count = offer.lease_new_tasks(count)
         block = find_admission_block(state) if count else None
+        if block is WaitReason.SERVERS_BUSY:
+            record_contention(state, worker)
+            return count
         if block is WaitReason.DISK_FULL:
             record_contention(state, worker)
         elif block is WaitReason.LEARNER_BUSY:

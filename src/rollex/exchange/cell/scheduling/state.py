@@ -6,6 +6,7 @@ from msgspec import Struct, field
 
 from rollex.exchange.cell.batches.state import FirstPart, WholeClaim
 from rollex.exchange.tables import IdSet
+from rollex.protocol.operations import IntakeDelay, IntakeStage
 from rollex.protocol.records import (
     WorkerError,
 )
@@ -140,6 +141,40 @@ class Gateway(Struct, array_like=True):
     unwatched_ids: IdSet = {}
     version_counts: dict[int, int] = {}
     counted_at_ms: int = 0
+    intake_delay: IntakeDelay | None = None
+
+
+class IntakeBudget(Struct):
+    """See `intake_budget.py`."""
+
+    # No group opens once `last_sample_id` has reached this. None while there is no budget.
+    max_sample_id: float | None = None
+    started_at_ms: int = 0
+    spent_at_ms: int = 0
+    # The last update, the totals at that time, and the last update with an acknowledgement.
+    updated_at_ms: int = 0
+    acknowledged_count: int = 0
+    lost_count: int = 0
+    acknowledged_at_ms: int = 0
+    # The reveals' queueing delay, and its decaying maximum.
+    delay_ms: int = 0
+    peak_delay_ms: float = 0.0
+    # The lag of the more current follower, as reported and as counted, and the times and counts
+    # of the acknowledgements within it.
+    reported_lag_ms: int = 0
+    lag_ms: int = 0
+    unapplied_counts: list[tuple[int, int]] = []
+    # The recent rate of acknowledgements, and its value at the last standing queue.
+    samples_per_ms: float = 0.0
+    capacity_per_ms: float = 0.0
+    # By how much the recent reductions will still lower the delay.
+    drained_ms: float = 0.0
+    # For how long there has been congestion, and for how long hardly any.
+    congested_ms: int = 0
+    quiet_ms: int = 0
+    # The cause of most of the recent congestion, and its lead over the others.
+    stage: IntakeStage = IntakeStage.LEDGER
+    stage_vote_count: int = 0
 
 
 class RecentValues(Struct, array_like=True):
@@ -218,6 +253,8 @@ class SchedulingState(Struct):
     # and IDs of the others. An entry is void if the group's `opened_at_ms` differs.
     offered_group_ids: IdSet = {}
     offer_times: list[tuple[int, int]] = []
+
+    intake: IntakeBudget = field(default_factory=IntakeBudget)
 
     # The samples that the open step must take, those that it has consumed included, or 0 if the
     # later steps have room for all. See `scan_deadlines`.

@@ -26,6 +26,7 @@ def renew_gateway(state: CellState, operation: UpdateSessions) -> tuple[Gateway,
     gateway.sequence, gateway.last_seen_ms = operation.sequence, state.time_ms
     if operation.version_counts is not None:
         gateway.version_counts, gateway.counted_at_ms = operation.version_counts, state.time_ms
+        gateway.intake_delay = operation.intake_delay
     for session_id, silence_ms in operation.silences:
         if session_id in gateway.session_ids:
             session = scheduling.sessions[session_id]

@@ -1,0 +1,176 @@
+"""The cell's intake budget: while a stage is congested, a lease needs an earlier one's end.
+
+A lease becomes a sample only after its generation, so no rule that stops leases at a high delay is
+stable. Leases that follow acknowledgements instead have the slowest stage's rate at once, and the
+delay only corrects how many are outstanding (journal/intake-budget.md).
+"""
+
+from rollex.exchange.cell.state import CellState
+from rollex.protocol.commands import Tick
+from rollex.protocol.operations import IntakeDelay, IntakeStage
+from rollex.protocol.samples import Sample
+
+# A greater queueing delay is congestion.
+_TARGET_DELAY_MS = 300
+# Congestion starts the budget once it has lasted this long while samples were acknowledged.
+_START_AFTER_MS = 2000
+_STALL_TIMEOUT_MS = 2000
+# A queue that lasts for this share of a step is a standing one, and not a publication's burst.
+_STANDING_STEP_SHARE, _MAX_STANDING_MS = 2 / 3, 20_000
+# A queue of this delay is drained like a standing one.
+_MAX_BURST_DELAY_MS = 1500
+# In each lease duration, the outstanding leases fall by the length of a standing queue, up to this
+# share. Without congestion they rise by this much of the stage's time.
+_MAX_REDUCTION, _INCREASE_MS = 0.8, 300
+# Without congestion, leases have at least this share of the rate at the last standing queue.
+_MIN_CAPACITY_SHARE, _MIN_LEASES_PER_MS = 0.95, 0.001
+# Growth accelerates after this many lease durations without congestion, by this much in each.
+_ACCELERATION_DURATIONS, _ACCELERATION, _MAX_GROWTH = 3, 0.05, 0.25
+# Congestion cancels this many times its duration of that time.
+_CONGESTION_WEIGHT = 3
+# The budget ends once it has refused nothing for this many lease durations or steps.
+_END_DURATIONS = 4
+_MIN_LEASE_MS, _MAX_LEASE_MS = 1000, 120_000
+# Followers apply in batches, so some lag is normal.
+_IGNORED_FOLLOWER_LAG_MS, _MAX_FOLLOWER_LAG_MS = 1000, 60_000
+_UPDATE_INTERVAL_MS = 100
+_MAX_REPORT_AGE_MS = 5000
+# A gateway process's delay counts up to this multiple of the median.
+_MAX_DELAY_RATIO = 3
+_MAX_STAGE_VOTES = 100
+# A lease is not charged for its age if the delay was this share of it.
+_EXCUSING_DELAY_SHARE, _MIN_EXCUSING_DELAY_MS = 1 / 16, 1000
+_PEAK_DECAY_RATE = 0.25
+_MIN_REPORTED_MS = 10_000
+
+
+def is_intake_budget_spent(state: CellState) -> bool:
+    max_sample_id = state.scheduling.intake.max_sample_id
+    return max_sample_id is not None and state.last_sample_id >= max_sample_id
+
+
+def find_slow_stage(state: CellState) -> IntakeStage | None:
+    """Return the stage for which leases are refused, once that has lasted a while."""
+    budget = state.scheduling.intake
+    is_recent = state.time_ms - budget.spent_at_ms <= _MIN_REPORTED_MS
+    is_lasting = budget.spent_at_ms - budget.started_at_ms >= _MIN_REPORTED_MS
+    return budget.stage if budget.max_sample_id is not None and is_recent and is_lasting else None
+
+
+def is_delayed_by_intake(state: CellState, sample: Sample) -> bool:
+    """Return whether the servers' queues may have made the lease of `sample` too old."""
+    scheduling = state.scheduling
+    delay_ms = scheduling.intake.peak_delay_ms
+    for session_id in state.workers[sample.worker_id].session_ids:
+        gateway_id = scheduling.sessions[session_id].gateway_id
+        if gateway_id is not None and (report := scheduling.gateways[gateway_id].intake_delay):
+            delay_ms = max(delay_ms, report.delay_ms)
+    age_ms = state.time_ms - sample.leased_at_ms
+    return delay_ms >= max(_MIN_EXCUSING_DELAY_MS, _EXCUSING_DELAY_SHARE * age_ms)
+
+
+def update_intake_budget(state: CellState, tick: Tick) -> None:
+    budget, step_ms = state.scheduling.intake, state.scheduling.step_duration_ms
+    if (elapsed_ms := state.time_ms - budget.updated_at_ms) < _UPDATE_INTERVAL_MS:
+        return
+    applied_count, lost_count, lag_ms = _count_ended_leases(state, tick)
+    delay_ms = _update_delay(state, tick, lag_ms, elapsed_ms)
+    standing_ms = max(min(_STANDING_STEP_SHARE * step_ms, _MAX_STANDING_MS), _START_AFTER_MS)
+    was_standing = budget.congested_ms >= standing_ms
+    _count_congestion(state, delay_ms, elapsed_ms)
+    weight = min(1.0, 2 * elapsed_ms / standing_ms)
+    budget.samples_per_ms += weight * (applied_count / elapsed_ms - budget.samples_per_ms)
+    if budget.max_sample_id is None:
+        if budget.congested_ms < _START_AFTER_MS:
+            return
+        budget.max_sample_id = float(state.last_sample_id)
+        budget.capacity_per_ms = budget.samples_per_ms
+        budget.started_at_ms = budget.spent_at_ms = state.time_ms
+        budget.quiet_ms = 0
+    if (credit := budget.max_sample_id - state.last_sample_id) <= 0:
+        budget.spent_at_ms = state.time_ms
+    # A lease's duration includes its reveal's delay.
+    lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS) + lag_ms
+    budget.drained_ms *= max(0.0, 1 - elapsed_ms / lease_ms)
+    earned_count = float(applied_count)
+    if delay_ms <= _TARGET_DELAY_MS:
+        duration_count = max(0.0, budget.quiet_ms / lease_ms - _ACCELERATION_DURATIONS)
+        earned_count *= 1 + min(
+            _INCREASE_MS / lease_ms + _ACCELERATION * duration_count, _MAX_GROWTH
+        )
+        min_rate = max(_MIN_CAPACITY_SHARE * budget.capacity_per_ms, _MIN_LEASES_PER_MS)
+        earned_count += max(0.0, min_rate - budget.samples_per_ms) * elapsed_ms
+    elif (is_standing := budget.congested_ms >= standing_ms) or delay_ms > _MAX_BURST_DELAY_MS:
+        if is_standing:
+            budget.capacity_per_ms = budget.samples_per_ms
+        if is_standing and not was_standing:
+            # Credit that was saved before this queue would refill it.
+            credit = min(
+                credit, (_TARGET_DELAY_MS + 2 * tick.apply_delay_ms) * budget.samples_per_ms
+            )
+        excess_ms = max(delay_ms - budget.drained_ms / 2, _INCREASE_MS)
+        reduction = min(excess_ms / lease_ms, _MAX_REDUCTION)
+        budget.drained_ms += reduction * elapsed_ms
+        earned_count *= 1 - reduction
+    is_ended = state.time_ms - budget.spent_at_ms > _END_DURATIONS * max(lease_ms, step_ms)
+    credit += earned_count + lost_count
+    budget.max_sample_id = None if is_ended else state.last_sample_id + credit
+
+
+def _count_ended_leases(state: CellState, tick: Tick) -> tuple[int, int, int]:
+    """Return the new samples that a follower has applied too, the new losses, and its lag.
+
+    Only lag that grows counts. One that appears at once is that of a node which has returned.
+    """
+    budget, totals, now_ms = state.scheduling.intake, state.totals, state.time_ms
+    if count := totals.acknowledged_count - budget.acknowledged_count:
+        budget.unapplied_counts.append((now_ms, count))
+        budget.acknowledged_count, budget.acknowledged_at_ms = totals.acknowledged_count, now_ms
+    lost_count = sum(totals.lost_lease_counts.values()) - budget.lost_count
+    budget.lost_count += lost_count
+    reported_ms = max(0, tick.follower_delay_ms - tick.apply_delay_ms - _IGNORED_FOLLOWER_LAG_MS)
+    growth_ms = reported_ms - budget.reported_lag_ms
+    if growth_ms > now_ms - budget.updated_at_ms + _IGNORED_FOLLOWER_LAG_MS:
+        growth_ms = 0
+    budget.lag_ms = max(0, min(budget.lag_ms + growth_ms, _MAX_FOLLOWER_LAG_MS))
+    budget.reported_lag_ms, budget.updated_at_ms, applied_count = reported_ms, now_ms, 0
+    while budget.unapplied_counts and budget.unapplied_counts[0][0] <= now_ms - budget.lag_ms:
+        applied_count += budget.unapplied_counts.pop(0)[1]
+    return applied_count, lost_count, budget.lag_ms
+
+
+def _update_delay(state: CellState, tick: Tick, lag_ms: int, elapsed_ms: int) -> int:
+    """A shared stage delays every gateway process, so a slow minority does not count."""
+    budget = state.scheduling.intake
+    reports = sorted(
+        gateway.intake_delay
+        for gateway in state.scheduling.gateways.values()
+        if gateway.intake_delay and state.time_ms - gateway.counted_at_ms <= _MAX_REPORT_AGE_MS
+    )
+    slowest = IntakeDelay(tick.apply_delay_ms, IntakeStage.LEDGER)
+    if reports:
+        median = reports[(len(reports) - 1) // 2]
+        total_ms = sum(min(each.delay_ms, _MAX_DELAY_RATIO * median.delay_ms) for each in reports)
+        slowest = max(slowest, IntakeDelay(total_ms // len(reports), median.stage))
+    budget.delay_ms = slowest.delay_ms
+    decayed_ms = budget.peak_delay_ms - _PEAK_DECAY_RATE * elapsed_ms
+    budget.peak_delay_ms = max(float(slowest.delay_ms), decayed_ms)
+    slowest = max(slowest, IntakeDelay(lag_ms, IntakeStage.FOLLOWERS))
+    if slowest.delay_ms > _TARGET_DELAY_MS:
+        if not budget.stage_vote_count:
+            budget.stage = slowest.stage
+        vote = 1 if slowest.stage is budget.stage else -1
+        budget.stage_vote_count = min(budget.stage_vote_count + vote, _MAX_STAGE_VOTES)
+    return slowest.delay_ms
+
+
+def _count_congestion(state: CellState, delay_ms: int, elapsed_ms: int) -> None:
+    """A stage that acknowledges nothing has an outage, which says nothing about its capacity."""
+    budget = state.scheduling.intake
+    if delay_ms <= _TARGET_DELAY_MS:
+        budget.congested_ms = 0
+        budget.quiet_ms += elapsed_ms
+    elif state.time_ms - budget.acknowledged_at_ms < _STALL_TIMEOUT_MS:
+        elapsed_ms = min(elapsed_ms, _STALL_TIMEOUT_MS // 2)
+        budget.congested_ms += elapsed_ms
+        budget.quiet_ms = max(0, budget.quiet_ms - _CONGESTION_WEIGHT * elapsed_ms)
