@@ -212,9 +212,8 @@ class IntakeQueue:
         ]
         limit_bytes, started_at = self._write_limit_bytes, time.monotonic()
         upload = await self.store_calls.track_call(self._blobs.put_blobs(blobs, digests=digests))
-        if (duration_s := time.monotonic() - started_at) > _MAX_WRITE_DURATION_S:
-            limit_bytes = min(limit_bytes, sum(map(len, blobs)))
-        self._write_limit_bytes = _scale_write_limit(limit_bytes, duration_s)
+        size, duration_s = sum(map(len, blobs)), time.monotonic() - started_at
+        self._write_limit_bytes = _scale_write_limit(limit_bytes, size, duration_s)
         stored: list[_PendingOperation] = []
         for bundle, digest in zip(bundles, digests, strict=True):
             samples = [reveal.sample for reveal in bundle]
@@ -269,10 +268,11 @@ def _count_fitting_reveals(reveals: list[_PendingReveal], limit_bytes: float) ->
     return len(reveals)
 
 
-def _scale_write_limit(limit_bytes: float, duration_s: float) -> float:
-    if limit_bytes * _MAX_WRITE_DURATION_S >= _MAX_BYTES_PER_WRITE * duration_s:
+def _scale_write_limit(limit_bytes: float, size: int, duration_s: float) -> float:
+    if size * _MAX_WRITE_DURATION_S >= _MAX_BYTES_PER_WRITE * duration_s:
         return _MAX_BYTES_PER_WRITE
-    return max(limit_bytes * _MAX_WRITE_DURATION_S / duration_s, _MIN_BYTES_PER_WRITE)
+    min_bytes = _MIN_BYTES_PER_WRITE if duration_s > _MAX_WRITE_DURATION_S else limit_bytes
+    return max(size * _MAX_WRITE_DURATION_S / duration_s, min_bytes)
 
 
 def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOperation]]:
