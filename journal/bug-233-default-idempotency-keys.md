@@ -29,5 +29,8 @@
 earlier behaviour; they now run with named later calls, where nothing may be refused, and with unnamed ones, where the values must be the same after a refusal.
 
 **Still open.** The first return to startup weights is ignored, with a warning, if it falls in a launch's first step and the calls between had other problems.
+No rule on the calls can fix it. One trainer sets priors at startup and turns solved problems off; another resets them every 100 steps. If both restart at step 100, their calls are the same, and the first needs the call ignored while the second needs it applied.
+Only a refusal is safe for both, and it would stop every restart of the first, which is the documented curriculum. Refusing only a call that had no effect at its first use would cover a reset to weight 1, but would stop a trainer whose priors are all 1.
+[Bug 412](bug-412-reverted-startup-edit-dropped.md) is a further case of 1.
 
 **Tests.** tests/integration/learner/test_startup_calls.py, and `test_key_tables_are_bounded_and_forget_no_key`.
