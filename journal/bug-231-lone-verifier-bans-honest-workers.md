@@ -12,5 +12,6 @@ Before a vote against a worker, a host [repeats checks with known results](known
 An independent model tester showed that a fleet from 0.7.0 keeps its old `voter.json` files. The upgrade now has a step that rewrites them, and in the fleet's directory `rollex health` fails while such a standby does not count.
 
 **Cost.** Bans and unscored samples wait until a standby runs. A lone host, as in `rollex up`, is still trusted for a fault that those checks miss.
+No rule of the ledger can fix that: such a host with an honest worker, and a sound host with a forger, send the same commands, and P4c requires the second to ban at once.
 
 **Tests.** tests/integration/verifier/test_known_results.py and tests/unit/cluster/test_voters.py.

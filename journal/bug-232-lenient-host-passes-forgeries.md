@@ -9,6 +9,6 @@
 **Fix.** A host that [passes an altered sample](known-results.md) exits. A second host [repeats a secret share of passes](repeated-checks.md), so that one which passes that test is outvoted and named.
 The history check reports each sealed confirmation as `lenient_host`.
 
-**Still open.** A host that passes its self-test confirms about 15 audited forgeries, or 63 false scores, before it is outvoted. Only a second vote on every check would prevent that.
+**Still open.** In a busy cell, a host that passes its self-test confirms about 15 audited forgeries, or 63 false scores, before it is outvoted. A [budget](repeated-checks.md#a-budget-for-cells-with-few-checks) lowers that to under 3 in a cell with few checks. Only a second vote on every check would prevent that.
 
 **Tests.** tests/unit/exchange/test_repeats.py, with one that is expected to fail, and the `lenient` case of tests/integration/verifier/test_known_results.py.

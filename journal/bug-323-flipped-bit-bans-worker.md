@@ -18,5 +18,6 @@ The figures in docs/reference/engine.md give 62 to 79% with prompts of 150 and 2
 A sample with segments would also need a second attention cache, since its earlier versions are overwritten, and a lasting flip in the weights passes both runs. It was therefore measured and not built into the worker.
 
 **Rejected.** A pardon for a trusted worker's first mismatch weakens P4c. Auditing a random share protects only that share, since the draw is secret.
+Auditing in idle time protects nothing in a fleet that is busy, and a checksum of the integer products misses a flip in a norm, a logit or the payload. Letting the worker generate a failed sample again is a pardon, since a forger would then compute it honestly.
 
 **Test.** `test_one_flipped_bit_on_an_honest_machine_does_not_ban_it` in tests/integration/verifier/test_votes.py is expected to fail.

@@ -31,3 +31,26 @@ A host that also fails the self-test let none through.
 - The other hosts run 6.25% as many audits and 1.6% as many rescores as the first. Standbys therefore download the weights, which they needed only for disputes.
 - Taking and reporting a rescore costs the applier 3.1 to 5.1 µs instead of 2.4, in three alternating runs of 8,000 on a busy machine. A cell with one online host pays nothing.
 - A standby that votes for bans at random now holds honest workers until the third host has voted.
+
+## A budget for cells with few checks
+
+The shares above suit a cell at its limit. In a smaller one the other hosts were nearly idle, and 15 forgeries weigh more. So the share now rises toward 1 while a budget is unused: 20 rescores and 4 audits a second,
+or the audits that two slots finish if those are fewer. The floor's repeats use the same budget, so a cell with over 1,280 samples or 64 audits a second has no further ones. The share falls in proportion to the used budget, so a host cannot tell which pass is repeated.
+
+Forgeries that pass before the first that is repeated, on the state machine with prompt standbys. A quarter of the checks are of forgeries, after up to 250 honest ones; 50 secrets each:
+
+| Passes a second | Audits, before | Audits, after | Rescores, before | Rescores, after |
+|---|---|---|---|---|
+| 1 | 18 ± 2 | 0 | 60 | 0 |
+| 10 | 20 ± 2 | 1.5 ± 0.3 | 60 | 0 |
+| 100 | 17 ± 2 | 15 ± 3 | 60 | 2.7 ± 0.4 |
+| 1,000 | Not run | 16 ± 3 | 60 | 38 ± 6 |
+
+The rescores' earlier figure is the one above, which did not depend on the rate. The forgery that is repeated can still be trained on first, since a repeat holds no sample.
+The cost is up to that budget on the other hosts, within a standby's quarter of the cores, and a few operations for each report.
+
+| Other option | Why not |
+|---|---|
+| The ledger plants checks that must fail | It finds what the self-test's altered samples find. The host that remains passes those, and can tell a planted record by its signature |
+| A worker's doubtful report always goes to a second host | A forgery's report looks like any other, and only the lenient host's own check could mark it |
+| Repeat only rewarded samples | It at most doubles the share, and leaves a forged zero unchecked |

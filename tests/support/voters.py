@@ -40,6 +40,10 @@ class Scenario(Harness):
     def status(self):
         return self.exchange.query(GetStatus())
 
+    def spend_repeat_budget(self):
+        """As in a busy cell, only `REPEAT_RATES` of the next passes are repeated."""
+        self.verification.repeat_debt_end_ms = [self.state.check_time_ms + 10**6] * 2
+
     def submit_sample(self, volunteer=None):
         """Return a sample of which only the scenario's kind of check is pending."""
         [lease] = (volunteer or self.volunteer).submit_samples(1)

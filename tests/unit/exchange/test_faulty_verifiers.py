@@ -211,6 +211,7 @@ def test_standby_replaces_a_host_that_polls_and_makes_no_progress(is_audit):
 @each_kind
 def test_standby_replaces_a_host_until_it_reports_something_other_than_an_error(is_audit):
     scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    scenario.spend_repeat_budget()
     others = [scenario.submit_sample(scenario.add_volunteer()) for _ in range(3)]
     scenario.cast_vote(FIRST, ERROR)
     assert others[0] in scenario.take_samples(SECOND, 2)
@@ -421,6 +422,7 @@ def test_standby_replaces_a_hung_host_that_has_timed_out_and_asks_for_no_check(i
 @each_kind
 def test_standby_does_not_replace_an_idle_host(is_audit):
     scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    scenario.spend_repeat_budget()
     scenario.cast_vote(FIRST, PASS)
     for _ in range(10):
         scenario.advance_while_polling(1, SECOND)

@@ -17,9 +17,11 @@ PASS, FAIL, DOUBTFUL, ERROR = Outcome
 each_kind = pytest.mark.parametrize("is_audit", [False, True], ids=["rescore", "audit"])
 
 
-def count_passed_forgeries(is_audit, secret, reward=1.0, **fields):
+def count_passed_forgeries(is_audit, secret, reward=1.0, is_busy=True, **fields):
     """Return how many are trained on while the first host passes all, and the others fail them."""
     scenario = Scenario(is_audit, "abc", standby_hosts="bc", secret=secret)
+    if is_busy:
+        scenario.spend_repeat_budget()
     trained_count = 0
     while True:
         scenario.cast_vote(FIRST, PASS, reward, **fields)
@@ -61,9 +63,31 @@ def test_lenient_host_gains_nothing_by_the_form_of_its_vote():
 
 
 @each_kind
-@mark_known_issue("a lenient host that passes its self-test confirms forgeries until a repeat")
-def test_lenient_host_gets_no_forgery_trained_on(is_audit):
-    assert not any(count_passed_forgeries(is_audit, str(index)) for index in range(3))
+@pytest.mark.parametrize(
+    "is_busy",
+    [False, pytest.param(True, marks=mark_known_issue("a busy cell repeats only a few passes"))],
+)
+def test_lenient_host_gets_no_forgery_trained_on(is_audit, is_busy):
+    secrets = map(str, range(3))
+    assert not any(count_passed_forgeries(is_audit, each, is_busy=is_busy) for each in secrets)
+
+
+@pytest.mark.parametrize(
+    ("is_audit", "passes_per_s", "expected_count"),
+    [(False, 10, 300), (False, 100, 90), (True, 2, 300), (True, 20, 90)],
+)
+def test_repeats_follow_their_budget(is_audit, passes_per_s, expected_count):
+    scenario, count = Scenario(is_audit, "ab", standby_hosts="b"), 0
+    scenario.cast_vote(FIRST, PASS)
+    for _ in range(30):
+        scenario.advance_time_while_online(10 / passes_per_s)
+        leases = scenario.volunteer.submit_samples(10)
+        scenario.poll_checks(FIRST, 10, 10)
+        for kind in {False, is_audit}:
+            scenario.cast_votes(FIRST, leases, kind)
+        count += len(samples := scenario.take_samples(SECOND))
+        scenario.cast_votes(SECOND, samples, is_audit)
+    assert 0.75 * expected_count < count < 1.25 * expected_count
 
 
 @each_repeat

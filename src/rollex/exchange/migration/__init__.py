@@ -68,6 +68,9 @@ def complete_format_6(state: State) -> State:
     cell = state.cell
     state.root.max_lag_start_step = max(_find_max_lag_start_step(cell), cell.raised_lag_start_step)
     rebuild_offer_times(cell)
+    # They lack `key_prefixes`.
+    for group in cell.scheduling.groups.values():
+        group.whole_claim = None
     return state
 
 

@@ -206,6 +206,8 @@ class VerificationState(Struct):
     rejection_debts: dict[int, RejectionDebt] = {}
     # The sum of `Tick.paused_ms`. See `CellState.check_time_ms`.
     paused_ms: int = 0
+    # When the budget for repeats is whole again. See `start_repeats`.
+    repeat_debt_end_ms: list[int] = field(default_factory=lambda: [0, 0])
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores
