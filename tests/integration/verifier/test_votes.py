@@ -207,7 +207,8 @@ async def test_first_score_counts_only_for_a_scorer_without_a_true_score(
         assert cluster.state.verification.excluded_host is None
 
 
-async def test_standbys_take_only_disputes_and_outvote_the_only_other_host():
+async def test_standbys_take_only_disputes_and_outvote_the_only_other_host(monkeypatch):
+    monkeypatch.setattr("rollex.exchange.cell.verification.repeats._MAX_QUEUED_COUNTS", (0, 16))
     async with (
         open_memory_cluster(verification=ALL_AUDITS) as cluster,
         run_host(cluster, "a", audits=(audits := [])),
