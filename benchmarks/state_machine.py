@@ -65,6 +65,10 @@ class Load:
     duration_ms: int
     # The learner claims while it trains for `step_ms`, and seals only after each publication.
     is_per_step: bool = False
+    # The verifier hosts. All but the first are standbys, which repeat checks and cast second votes.
+    hosts: tuple[str, ...] = (HOST,)
+    # The share of rescores whose first attempt times out.
+    slow_rescore_share: float = 0
 
 
 LOADS = {
@@ -106,6 +110,7 @@ LOADS["per-step"] = replace(
     duration_ms=241_000,
     is_per_step=True,
 )
+LOADS["two-hosts"] = replace(LOADS["per-step"], hosts=(HOST, "standby"), slow_rescore_share=0.0005)
 
 
 class Recorder(Harness):
@@ -116,8 +121,9 @@ class Recorder(Harness):
         self.rng = random.Random(0)
         self.timers = defaultdict(list)
         self.reveals, self.claimed_ids = [], []
-        # By sample ID, the time of the next renewal. Earliest first.
-        self.open_audits = OrderedDict()
+        # By host and then by sample ID, the time of the next renewal. Earliest first.
+        self.open_audits = defaultdict(OrderedDict)
+        self.failed_ids, self.slow_ids = set(), set()
         # By session ID and sample ID.
         self.reservations = defaultdict(dict)
         self.requests, self.extensions, self.increments, self.sequence = [], [], [], 0
@@ -160,7 +166,7 @@ class Recorder(Harness):
                 self.call_later(self.rng.random() * load.sample_ms, self.request_lease, worker)
         periods_ms = {
             self.send_operations: ROUND_MS,
-            self.run_verifier: 3 * ROUND_MS,
+            **{partial(self.run_verifier, host): 3 * ROUND_MS for host in load.hosts},
             self.run_learner: 10 * ROUND_MS,
             self.run_maintenance: 2 * ROUND_MS,
             partial(self.write_record, "feed", "take_changes"): 50,
@@ -254,31 +260,43 @@ class Recorder(Harness):
         reveal.segments, reveal.claimed_score = segments[1:] and segments, float(sample_id % 2)
         self.reveals.append(reveal)
 
-    def run_verifier(self):
-        audits = self.open_audits
+    def run_verifier(self, host):
+        audits, index = self.open_audits[host], self.load.hosts.index(host)
         renewed_ids = [*takewhile(lambda sample_id: audits[sample_id] <= self.time_ms, audits)]
         count = min(2048, 5000 - len(audits))
-        checks = self.take_checks(2048, count, capacity=5000, renewed_audit_ids=renewed_ids)
+        checks = self.take_checks(
+            2048, count, index + 1, 5000, host, renewed_audit_ids=renewed_ids, is_standby=index > 0
+        )
         for sample_id in (*renewed_ids, *(sample.sample_id for sample in checks.audits)):
             audits[sample_id] = self.time_ms + CHECK_LEASE_MS // 3
             audits.move_to_end(sample_id)
-        self.call_later(30, self.report_verdicts, checks.rescores, False)
-        self.call_later(self.load.sample_ms / 3, self.report_verdicts, checks.audits, True)
+        slow = [sample for sample in checks.rescores if sample.sample_id in self.slow_ids]
+        others = [sample for sample in checks.rescores if sample.sample_id not in self.slow_ids]
+        self.call_later(30, self.report_verdicts, host, others, False)
+        self.call_later(CHECK_LEASE_MS / 2, self.report_verdicts, host, slow, False)
+        self.call_later(self.load.sample_ms / 3, self.report_verdicts, host, checks.audits, True)
 
-    def report_verdicts(self, samples, is_audit):
+    def report_verdicts(self, host, samples, is_audit):
         for sample in samples if is_audit else ():
-            del self.open_audits[sample.sample_id]
-        verdicts = [
-            commands.Verdict(s.sample_id, is_audit, commands.Outcome.FAIL, evidence=s)
-            if is_audit and self.rng.random() < self.load.forged_share
-            else commands.Verdict(
-                s.sample_id, is_audit, commands.Outcome.PASS, s.sample_id % 2, "scored"
-            )
-            for s in samples
-        ]
-        size = SAMPLES_PER_SHORT_COMMAND
+            del self.open_audits[host][sample.sample_id]
+        verdicts = [self.draw_verdict(host, sample, is_audit) for sample in samples]
+        size, verifier_id = SAMPLES_PER_SHORT_COMMAND, self.load.hosts.index(host) + 1
         for start in range(0, len(verdicts), size):
-            self.apply(commands.ReportVerdicts(HOST, 1, verdicts[start : start + size], size))
+            part = verdicts[start : start + size]
+            self.apply(commands.ReportVerdicts(host, verifier_id, part, size))
+
+    def draw_verdict(self, host, sample, is_audit):
+        sample_id, load = sample.sample_id, self.load
+        if is_audit:
+            if host == HOST and self.rng.random() < load.forged_share:
+                self.failed_ids.add(sample_id)
+            if sample_id in self.failed_ids:
+                return commands.Verdict(sample_id, True, commands.Outcome.FAIL, evidence=sample)
+        elif load.slow_rescore_share and self.rng.random() < load.slow_rescore_share:
+            self.slow_ids.add(sample_id)
+            certainty = commands.Certainty.VARIABLE
+            return commands.Verdict(sample_id, False, commands.Outcome.ERROR, certainty=certainty)
+        return commands.Verdict(sample_id, is_audit, commands.Outcome.PASS, sample_id % 2, "scored")
 
     def run_learner(self):
         if self.load.is_per_step:

@@ -28,8 +28,9 @@ def has_pending_suspicion(
     state: State, request: commands.Command[Any] | queries.Query[Any]
 ) -> bool:
     return (
-        _has_failed_verdict(request)
-        and state.cell.cell_index != HOST_CELL_INDEX
+        state.cell.cell_index != HOST_CELL_INDEX
+        and bool(state.cell.verification.suspicions)
+        and _has_failed_verdict(request)
         and bool(list_suspected_batch_ids(state.cell))
     )
 

@@ -71,9 +71,7 @@ class Command(Struct, Generic[R], tag=True, array_like=True):
         Any other command must name the exact records that it changes, so that it is harmless
         however late it first arrives.
         """
-        return self.role is Role.OPERATOR or isinstance(
-            self, CreateRun | OpenSession | ChangeTask | AddProblemSet | SetProblemWeights
-        )
+        return self.role is Role.OPERATOR or isinstance(self, _CONDITIONAL_TYPES)
 
 
 # Ledger nodes.
@@ -818,6 +816,7 @@ def build_union_decoder(base: type) -> "msgspec.msgpack.Decoder[Any]":
     return msgspec.msgpack.Decoder(Union[tuple(base.__subclasses__())])  # noqa: UP007
 
 
+_CONDITIONAL_TYPES = CreateRun, OpenSession, ChangeTask, AddProblemSet, SetProblemWeights
 COMMAND_TYPES = tuple(Command.__subclasses__())
 _decoder: "msgspec.msgpack.Decoder[Command[Any]]" = build_union_decoder(Command)
 

@@ -45,6 +45,7 @@ from rollex.exchange.cell.verification.audits import (
     start_probation_audits,
     withhold_sample,
 )
+from rollex.exchange.cell.verification.checks import has_suspected_sample
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.batches import (
     KEY_PREFIX_BYTES,
@@ -126,10 +127,14 @@ def is_batch_invalid(state: CellState, batch_id: BatchId) -> bool:
     """
     batch = state.batches.prepared_batches.get(batch_id)
     sample_ids = batch.sample_ids if batch else []
-    suspicions, queue = state.verification.suspicions, state.verification.probation_queue
-    return any(map(state.batches.prepared_ids.__getitem__, sample_ids)) or any(
-        sample.worker_id in suspicions or (sample.worker_id in queue and not sample.is_reexecuted)
-        for sample in state.samples.find_all(sample_ids if suspicions or queue else [])
+    queue = state.verification.probation_queue
+    return (
+        any(map(state.batches.prepared_ids.__getitem__, sample_ids))
+        or has_suspected_sample(state, sample_ids)
+        or any(
+            sample.worker_id in queue and not sample.is_reexecuted
+            for sample in state.samples.find_all(sample_ids if queue else [])
+        )
     )
 
 

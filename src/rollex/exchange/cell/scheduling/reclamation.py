@@ -41,6 +41,9 @@ def reclaim_leases(
     """Reopen up to `count` tasks for `session` that other accounts borrow; return how many."""
     requester = state.workers[session.worker_id]
     late_ids, reclaimed_count = state.scheduling.late_lease_ids, 0
+    if not late_ids:
+        return 0
+    needs_every_task = not only_newcomers and _needs_every_task(state)
     for sample in state.samples.find_all([*islice(late_ids, count + _MAX_SKIPPED_LEASES)]):
         holder = state.workers[sample.worker_id]
         if is_borrowed := (
@@ -49,7 +52,7 @@ def reclaim_leases(
             and is_borrowing(state, holder)
         ):
             restrict_borrower(state, holder)
-        elif only_newcomers or not _is_blocking_step(state, sample, requester):
+        elif not (needs_every_task and _is_blocking_step(state, sample, requester)):
             late_ids[sample.sample_id] = late_ids.pop(sample.sample_id)
             continue
         # A borrower that delivers may only be slow, and its restriction already bounds it.
@@ -62,10 +65,10 @@ def reclaim_leases(
 
 
 def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bool:
+    """Requires `_needs_every_task`."""
     blocking_ms = max(_BLOCKING_FACTOR * state.scheduling.mean_lease_ms, _MIN_BLOCKING_MS)
     return (
-        _needs_every_task(state)
-        and state.time_ms - sample.leased_at_ms >= blocking_ms
+        state.time_ms - sample.leased_at_ms >= blocking_ms
         and sample.repeated_sample_id is None
         and sample.worker_id != requester.worker_id
         # Otherwise keys that never deliver could pass the task among themselves.

@@ -87,8 +87,9 @@ def can_borrow(state: CellState, worker: Worker) -> bool:
 def compute_account_capacity(state: CellState, worker: Worker) -> int:
     """Return how many more leases `worker` is entitled to. It is negative while it borrows."""
     share = get_share(state, worker)
-    held_count = sum(len(state.scheduling.sessions[key].leases) for key in worker.session_ids)
-    return _BASE_LEASE_COUNT + max(int(share.delivery_count) - share.lease_count, -held_count)
+    if (unused_count := int(share.delivery_count) - share.lease_count) < 0:
+        unused_count = max(unused_count, -_count_held_leases(state, worker))
+    return _BASE_LEASE_COUNT + unused_count
 
 
 def count_contended_leases(state: CellState, worker: Worker) -> int:
@@ -97,10 +98,9 @@ def count_contended_leases(state: CellState, worker: Worker) -> int:
     Its share decays while it is on standby, so it may also fill as many slots as it has ever
     delivered samples. Those leases are borrowed, and can be reclaimed.
     """
-    sessions = [state.scheduling.sessions[key] for key in worker.session_ids]
-    slot_count = max(session.slot_count for session in sessions)
+    slot_count = max([state.scheduling.sessions[key].slot_count for key in worker.session_ids])
     proven_count = min(slot_count, worker.acknowledged_count, _MAX_PROVEN_SLOTS)
-    held_count = sum(len(session.leases) for session in sessions)
+    held_count = _count_held_leases(state, worker)
     return max(0, proven_count - held_count, compute_account_capacity(state, worker))
 
 
@@ -119,6 +119,13 @@ def is_borrowing(state: CellState, worker: Worker) -> bool:
         share = get_share(state, worker)
         return share.lease_count > share.delivery_count
     return compute_account_capacity(state, worker) < 0
+
+
+def _count_held_leases(state: CellState, worker: Worker) -> int:
+    count = 0
+    for session_id in worker.session_ids:
+        count += len(state.scheduling.sessions[session_id].leases)
+    return count
 
 
 def _add_newcomer_debt(state: CellState, share: Share) -> None:

@@ -151,12 +151,15 @@ def list_rescore_versions(state: CellState) -> list[int]:
 
 def list_suspected_batch_ids(state: CellState) -> list[BatchId]:
     """Return the prepared batches of which a worker was suspected after the prepare."""
-    suspicions = state.verification.suspicions
-    return [
-        batch_id
-        for batch_id, batch in (state.batches.prepared_batches.items() if suspicions else ())
-        if any(s.worker_id in suspicions for s in state.samples.find_all(batch.sample_ids))
-    ]
+    batches = state.batches.prepared_batches.items()
+    return [key for key, batch in batches if has_suspected_sample(state, batch.sample_ids)]
+
+
+def has_suspected_sample(state: CellState, live_ids: list[int]) -> bool:
+    """Suspected workers are few, so their samples are visited instead of those of `live_ids`."""
+    workers = map(state.workers.__getitem__, state.verification.suspicions)
+    suspected_ids = {key for worker in workers for key in worker.sample_ids}
+    return bool(suspected_ids) and not suspected_ids.isdisjoint(live_ids)
 
 
 def _dequeue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:

@@ -1,7 +1,7 @@
 """What admission control and operators learn of checks that wait."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import chain, islice, takewhile
 from typing import TypeVar
 
@@ -24,6 +24,8 @@ _MAX_LONG_CHECKS = 1024
 # Of a worker's skipped rescores to its other samples, against the other workers'.
 _MAX_ODDS_RATIO = 4
 _MAX_STREAK_COUNT = 8
+# In a larger fleet, the workers of this many sessions stand for those without a skipped rescore.
+MAX_VISITED_SESSIONS = 256
 _MIN_LONG_AUDIT_MS = 500
 _LONG_AUDIT_TO_LATENCY_RATIO = 4
 _LATENCY_SMOOTHING = 1 / 16
@@ -184,15 +186,26 @@ def _list_often_skipped_worker_ids(state: CellState) -> list[int]:
     max_streak = max_step_count * state.scheduling.samples_per_step
     if verification.skipped_streak > max_streak or counts.total() > _MAX_STREAK_COUNT * max_streak:
         return [*counts]
-    online_ids = dict.fromkeys(each.worker_id for each in state.scheduling.sessions.values())
+    online_ids = [key for key in counts if workers[key].session_ids]
     other_counts = {key: max(0, len(workers[key].sample_ids) - counts[key]) for key in online_ids}
-    other_total, total = sum(other_counts.values()), sum(counts[key] for key in online_ids)
+    other_total = sum(other_counts.values()) + _estimate_other_samples(state, other_counts)
+    total = sum(counts[key] for key in online_ids)
     return [
         key
         for key, other_count in other_counts.items()
         if counts[key] * (other_total - other_count)
         > _MAX_ODDS_RATIO * (total - counts[key]) * other_count
     ]
+
+
+def _estimate_other_samples(state: CellState, online_ids: Collection[int]) -> int:
+    """Return the live samples of the online workers that are not in `online_ids`."""
+    worker_ids = (session.worker_id for session in state.scheduling.sessions.values())
+    other_ids = (key for key in worker_ids if key not in online_ids)
+    visited_ids = dict.fromkeys(islice(other_ids, MAX_VISITED_SESSIONS))
+    sample_count = sum(len(state.workers[key].sample_ids) for key in visited_ids)
+    worker_count = state.scheduling.online_worker_count - len(online_ids)
+    return sample_count * worker_count // (len(visited_ids) or 1)
 
 
 def iterate_older_ids(times_ms: dict[_Key, int], cutoff_ms: float) -> Iterator[_Key]:
