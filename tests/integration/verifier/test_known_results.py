@@ -112,11 +112,9 @@ async def test_host_that_goes_wrong_exits_also_after_each_restart(tmp_path, monk
 @pytest.mark.parametrize("fault", ["failing", "doubting", "strict"])
 @pytest.mark.parametrize("is_newest", [False, True])
 async def test_version_on_which_the_policy_fails_ends_no_verifier(fault, is_newest):
-    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+    # With a higher `max_lag`, the worker may get a lease on version 0 before it has version 1.
+    async with open_memory_cluster(verification=ALL_AUDITS, max_lag=1) as cluster:
         await cluster.publish_versions(1)
-        # A gateway that has not seen version 1 yet would give the worker version 0.
-        await cluster.stop_gateway(cluster.urls[0])
-        await cluster.start_gateway(cluster.urls[0])
         await cluster.add_volunteer().submit_samples()
         await cluster.publish_versions(not is_newest)
         task, counts = start_host(cluster, {"diverged version", fault}), cluster.state.state_counts
