@@ -14,6 +14,7 @@ from rollex.exchange.cell.scheduling.tasks import (
     iterate_waiting_groups,
 )
 from rollex.exchange.cell.scheduling.watches import SESSION_TIMEOUT_MS
+from rollex.exchange.cell.verification.checks import count_audits_by_version
 from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
 from rollex.protocol.batches import BatchId
@@ -372,6 +373,7 @@ def check_verification(state, acknowledged):
                 )
                 or (not is_audit and sample_id in deferred_ids)
             )
+    assert verification.audit_counts == count_audits_by_version(state)
     assert all(verification.suspicions.values())
     assert suspected_ids == {
         (k, *each) for k, ids in verification.suspicions.items() for each in ids

@@ -6,6 +6,7 @@ import pytest
 
 from rollex.exchange.cell.batches.seals import list_invalid_batch_ids
 from rollex.exchange.cell.verification import delays
+from rollex.exchange.cell.verification.checks import list_audit_versions
 from rollex.protocol.commands import Certainty, Outcome, PrepareBatch
 from tests.support.voters import FIRST, Scenario
 
@@ -71,3 +72,11 @@ def test_suspicion_does_not_make_a_commit_visit_its_samples():
         assert len(scenario.state.batches.prepared_ids) == sample_count
         line_counts.append(count_executed_lines(list_invalid_batch_ids, scenario.state))
     assert line_counts[0] == line_counts[1]
+
+
+def test_report_to_the_root_does_not_visit_the_audits():
+    scenario = Scenario(True)
+    line_count = count_executed_lines(list_audit_versions, scenario.state)
+    scenario.volunteer.submit_samples(20)
+    assert len(scenario.verification.audits) == 21
+    assert count_executed_lines(list_audit_versions, scenario.state) == line_count

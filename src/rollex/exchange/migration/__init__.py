@@ -16,6 +16,7 @@ import msgspec
 
 from rollex.exchange.cell.scheduling.tasks import rebuild_offer_times
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.checks import count_audits_by_version
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.migration import (
     cell_packages,
@@ -68,6 +69,7 @@ def complete_format_6(state: State) -> State:
     cell = state.cell
     state.root.max_lag_start_step = max(_find_max_lag_start_step(cell), cell.raised_lag_start_step)
     rebuild_offer_times(cell)
+    cell.verification.audit_counts = count_audits_by_version(cell)
     # They lack `key_prefixes`.
     for group in cell.scheduling.groups.values():
         group.whole_claim = None

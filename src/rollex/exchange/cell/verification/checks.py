@@ -1,8 +1,10 @@
 """The table of pending checks, with their queues and their pins."""
 
+from collections import Counter
+
 from msgspec.structs import replace
 
-from rollex.exchange.cell.state import CellState, decrement_count
+from rollex.exchange.cell.state import CellState, decrement_count, increment_count
 from rollex.exchange.cell.verification.decisions import is_claim_confirmed, list_voted_hosts
 from rollex.exchange.cell.verification.state import AuditKind, Check, CheckId, QueueKey
 from rollex.protocol.batches import BatchId
@@ -22,11 +24,14 @@ def get_check_sample(state: CellState, sample_id: int, check: Check) -> Sample:
 
 
 def copy_sample(state: CellState, check: Check, sample: Sample) -> None:
-    """Let `check` outlive `sample`."""
+    """Let `check` outlive `sample`. Each audit needs this call once it is in its table."""
     if check.sample is None:
         check.sample = replace(sample)
         digest = sample.blob_digest
         state.blobs.pin(digest, state.blobs.find_size(digest) or sample.payload_size)
+        if state.verification.audits.get(sample.sample_id) is check:
+            for version in _list_versions(sample):
+                increment_count(state.verification.audit_counts, version)
 
 
 def get_first_vote_queue(
@@ -92,6 +97,8 @@ def remove_check(state: CellState, is_audit: bool, sample_id: int) -> None:
     if (sample := check.sample) is None:
         return
     state.blobs.unpin(sample.blob_digest, state.time_ms, retain=False)
+    for version in _list_versions(sample) if is_audit else ():
+        decrement_count(verification.audit_counts, version)
     if check.accuser is not None:
         decrement_count(verification.accusation_counts, check.accuser)
     if check.is_suspected:
@@ -136,11 +143,13 @@ def list_audit_versions(state: CellState) -> list[int]:
         stop = state.min_context_version
         live_versions = (key for key, pages in state.live_ids_by_version.items() if pages)
         versions.update(range(min(live_versions, default=stop), stop))
-    for sample_id, check in state.verification.audits.items():
-        sample = get_check_sample(state, sample_id, check)
-        versions.add(sample.version)
-        versions.update(segment.version for segment in sample.segments)
-    return sorted(versions)
+    return sorted(versions.union(state.verification.audit_counts))
+
+
+def count_audits_by_version(state: CellState) -> dict[int, int]:
+    """Derive `audit_counts` from the audits."""
+    samples = (get_check_sample(state, *item) for item in state.verification.audits.items())
+    return dict(Counter(version for sample in samples for version in _list_versions(sample)))
 
 
 def list_rescore_versions(state: CellState) -> list[int]:
@@ -160,6 +169,10 @@ def has_suspected_sample(state: CellState, live_ids: list[int]) -> bool:
     workers = map(state.workers.__getitem__, state.verification.suspicions)
     suspected_ids = {key for worker in workers for key in worker.sample_ids}
     return bool(suspected_ids) and not suspected_ids.isdisjoint(live_ids)
+
+
+def _list_versions(sample: Sample) -> list[int]:
+    return [segment.version for segment in sample.segments] if sample.segments else [sample.version]
 
 
 def _dequeue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:

@@ -208,6 +208,8 @@ class VerificationState(Struct):
     paused_ms: int = 0
     # When the budget for repeats is whole again. See `start_repeats`.
     repeat_debt_end_ms: list[int] = field(default_factory=lambda: [0, 0])
+    # By version, the audits whose samples have a token of it.
+    audit_counts: dict[int, int] = {}
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores
