@@ -111,7 +111,7 @@ def test_shortfall_raises_the_limit_except_in_the_first_step(step_count, expecte
     assert harness.state.scheduling.task_limit == expected_limit
 
 
-@pytest.mark.parametrize(("waiting_count", "expected_limit"), [(0, 26), (4, 22), (8, 20)])
+@pytest.mark.parametrize(("waiting_count", "expected_limit"), [(0, 26), (3, 23), (8, 22)])
 def test_samples_that_begin_to_wait_for_their_groups_are_no_shortfall(
     waiting_count, expected_limit
 ):

@@ -20,6 +20,8 @@ _BACKLOG_GAIN = 0.5
 # In version windows' worth of samples. A task that goes stale is repeated, so it exceeds one.
 _MAX_WINDOW_COUNT = 2
 _MIN_FULL_STEP_FILL = 0.97
+# A shortfall of up to this share of a step raises the limit however many samples began to wait.
+_ORDINARY_SHORTFALL_SHARE = 0.25
 # A session of half the standby speed or less has a limit that is lower by this share of a step's
 # samples. So it gets tasks within a step once the faster sessions have left.
 _SLOW_SESSION_MARGIN = 0.5
@@ -147,17 +149,20 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
         # lag in proportion. So only its unused capacity passes the initial limit.
         increase = correction + max(0, -spare_count)
         limit += max(0, min(increase, _compute_initial_limit(state) - limit))
-        # Samples that were delivered in this step and still wait are supply for the next ones.
-        added_count = max(
-            0, count_unsealed_samples(state) - state.scheduling.initial_unsealed_count
-        )
-        limit += max(0, consumed_count / fill - consumed_count - added_count)
+        limit += _count_missing_supply(state, consumed_count / fill, consumed_count)
     if state.version > 0 and step.is_limited:
         used_limit = min(limit, count_active_tasks(state) + consumed_count)
         limit = max(limit, _add_missed_tasks(state, used_limit))
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
     state.scheduling.task_limit = max(min_limit, round(min(limit, max_limit)))
+
+
+def _count_missing_supply(state: CellState, capacity: float, consumed_count: int) -> float:
+    """Samples that were delivered in the step and still wait are supply for the next ones."""
+    added_count = max(0, count_unsealed_samples(state) - state.scheduling.initial_unsealed_count)
+    shortfall = max(0, capacity - consumed_count)
+    return max(shortfall - added_count, min(shortfall, _ORDINARY_SHORTFALL_SHARE * capacity))
 
 
 def _count_started_tasks(state: CellState) -> int:
