@@ -28,6 +28,7 @@ class _Read:
         self._supply = supply
         self._records = records
         self._samples = samples
+        self.last_fresh_step = min(record.last_fresh_step for record in records)
         self.task = asyncio.create_task(self._index_samples())
 
     async def get_samples(self) -> dict[int, TrainingSample]:
@@ -176,12 +177,13 @@ class ClaimBuffer:
         unreadable = self._unreadable_records.items()
         self._unreadable_records = {key: r for key, r in unreadable if r.last_fresh_step >= step}
         groups, self._groups = self._groups, deque()
-        for records, read in groups:
-            if stale := [record for record in records if record.last_fresh_step < step]:
-                self._count_records(stale, -1)
-                records = [record for record in records if record.last_fresh_step >= step]
-            if records:
-                self._groups.append(_Members(records, read))
+        for group in groups:
+            if group.read.last_fresh_step < step:
+                self._count_records(group.records, -1)
+                group.records[:] = [each for each in group.records if each.last_fresh_step >= step]
+                self._count_records(group.records, 1)
+            if group.records:
+                self._groups.append(group)
 
     def prioritize_expiring_groups(self, last_fresh_version: int) -> None:
         def can_wait(group: _Members) -> bool:

@@ -258,6 +258,7 @@ class LearnerClient(LoopOwner):
             time.monotonic() - started_at,
         )
         queue = self._seal_queue
+        planner.is_trainer_collecting = queue.is_trainer_collecting and not screen
         while not self.is_replaying and (
             claim := queue.get_first_claim() or await self._wait_for_samples(planner.take_claim())
         ):
@@ -269,6 +270,7 @@ class LearnerClient(LoopOwner):
                 if batch.samples:
                     with queue.time_trainer():
                         yield batch
+                    planner.is_trainer_collecting = queue.is_trainer_collecting and not screen
 
     @iterate_on_own_loop
     async def read_sealed_batches(self) -> AsyncIterator[Batch]:

@@ -29,6 +29,10 @@ _MAX_DEFERRING_UTILIZATION = 1 / 3
 _MAX_BATCH_SHARE_OF_STEP = 1 / 16
 _CLAIM_INTERVAL_SHARE_OF_STEP = 1 / 64
 _EXPIRING_POLL_S = 0.5
+# A burst leaves unclaimed samples to the next step if they are at most this share of its own. It
+# seals no later arrivals, unless they expire and its last claim of those is older than this.
+_MAX_UNCLAIMED_SHARE_OF_BURST = 1 / 32
+_MAX_EXPIRING_CLAIM_AGE_S = 2.0
 
 
 class StepOptions(Struct, frozen=True):
@@ -86,7 +90,10 @@ class StepPlanner:
         self._is_drained = self._is_final = False
         # What is left of the samples that were ready when the step reached its minimum.
         self._backlog_count = self._count_ready_samples()
-        self._has_drained_expiring_groups = False
+        # When a claim last took all expiring groups.
+        self._expiring_drained_at: float | None = None
+        # Whether the trainer only collects batches, and whether the buffer has had all of them.
+        self.is_trainer_collecting = self._has_buffered_step = False
         self._rank_count = rank.count
         # Whether the last claim left less than a batch for each rank, and room for over two.
         self._is_supply_limited = False
@@ -111,14 +118,17 @@ class StepPlanner:
         await self._sleep_until(self._ends_at - free_share * self._duration_s)
         buffer, free_count = self._buffer, self._max_count - self._sealed_count
         missing_count = max(0, self._min_count - self._sealed_count)
-        self._read_ahead.set_target(free_count, self._max_bytes)
+        is_burst = self._update_burst()
+        self._read_ahead.set_target(0 if is_burst else free_count, self._max_bytes)
         await self._wait_for_samples()
-        scope = self._choose_scope()
+        scope = ClaimScope.EXPIRING if is_burst else self._choose_scope()
         self._claimed_at, self._is_final = time.monotonic(), scope is not ClaimScope.COMPLETE
         max_count = min(free_count, self._batch_size)
         # Otherwise the buffer's own claim has room for the expiring groups, or a later one has.
         is_buffer_full = buffer.sample_count >= (1 if max_count == free_count else max_count)
-        if self._is_final and is_buffer_full and buffer.unclaimed.expiring_count:
+        needs_no_claim = is_burst and self._has_expiring_groups()
+        may_lack_expiring = buffer.unclaimed.expiring_count and not needs_no_claim
+        if self._is_final and is_buffer_full and may_lack_expiring:
             await self._claim_expiring_groups(max_count, free_count)
         if buffer.sample_count > free_count:
             buffer.prioritize_expiring_groups(self._step - self._settings.max_lag)
@@ -128,7 +138,8 @@ class StepPlanner:
             if 0 < missing_count <= max_count
             else int(self._batch_size < self._settings.group_size)
         )
-        claim = await buffer.take_claim(min_count, max_count, scope)
+        count = min(max_count, buffer.sample_count) if needs_no_claim else max_count
+        claim = await buffer.take_claim(min_count, count, scope)
         claimed_count = len(claim.samples) + len(claim.unreadable_sample_ids)
         self._is_drained = self._is_short_claim(claimed_count, max_count)
         left_count = buffer.sample_count + buffer.unclaimed.ready_count / self._rank_count
@@ -136,11 +147,11 @@ class StepPlanner:
         self._backlog_count = (
             self._count_ready_samples() if missing_count else self._backlog_count - claimed_count
         )
-        self._read_ahead.set_target(free_count - claimed_count, self._max_bytes)
+        self._read_ahead.set_target(0 if is_burst else free_count - claimed_count, self._max_bytes)
         return claim
 
     async def take_claim_ahead(self, unsealed_count: int) -> Claim | None:
-        """Return a whole batch that is read already, if the step will take it in any case.
+        """Return a batch that is read already, if the step will take it in any case.
 
         `unsealed_count` samples of earlier claims are being sealed.
         """
@@ -149,6 +160,8 @@ class StepPlanner:
             has_room = self._max_count - self._sealed_count >= self._batch_size
             is_needed = has_room and not self._duration_s and not self._is_complete()
             count = max(self._batch_size, self._count_awaited_samples())
+            if self._update_burst() and self._has_expiring_groups():
+                count = min(count, self._buffer.sample_count)
             if is_needed and self._buffer.has_read_samples(count):
                 return await self.take_claim()
             return None
@@ -179,6 +192,26 @@ class StepPlanner:
         return self._sealed_count >= (
             self._min_count if has_ended and self._is_final else self._max_count
         )
+
+    def _update_burst(self) -> bool:
+        """Return whether the trainer collects a step of several batches that the buffer has.
+
+        Each further claim and read would then lengthen the step by more than its samples are worth.
+        """
+        buffer, size = self._buffer, MAX_SAMPLES_PER_COMMAND
+        count = self._sealed_count + buffer.sample_count
+        is_possible = self.is_trainer_collecting and self._batch_size == size
+        if self._duration_s or not is_possible or count < max(self._min_count, 2 * size):
+            return False
+        unclaimed_count = buffer.unclaimed.ready_count / self._rank_count
+        self._has_buffered_step |= unclaimed_count <= _MAX_UNCLAIMED_SHARE_OF_BURST * count
+        return self._has_buffered_step
+
+    def _has_expiring_groups(self) -> bool:
+        """Return whether the buffer has all but the latest arrivals."""
+        drained_at = self._expiring_drained_at or -math.inf
+        is_recent = time.monotonic() - drained_at < _MAX_EXPIRING_CLAIM_AGE_S
+        return is_recent or not self._buffer.unclaimed.expiring_count
 
     def _choose_scope(self) -> ClaimScope:
         """Return what to claim if the buffer lacks a whole batch."""
@@ -218,11 +251,12 @@ class StepPlanner:
 
         async def add_samples() -> None:
             count = await self._buffer.add_samples(max_count, ClaimScope.EXPIRING)
-            self._has_drained_expiring_groups = self._is_short_claim(count, max_count)
+            is_drained = self._is_short_claim(count, max_count)
+            self._expiring_drained_at = time.monotonic() if is_drained else None
 
         if self._duration_s or self._count_ready_samples() + max_count > free_count:
             await add_samples()
-        elif not self._has_drained_expiring_groups:
+        elif self._expiring_drained_at is None:
             self._read_ahead.start_extra_claim(add_samples)
 
     def _is_short_claim(self, count: int, max_count: int) -> bool:

@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from rollex.learner import read_ahead, seal_queue
+from rollex.learner import read_ahead, seal_queue, steps
 from rollex.learner.client import LearnerClient
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol import commands
@@ -17,6 +17,7 @@ from tests.support.waiting import wait_until
 
 SEAL_SIZE = 4
 STEP_SIZE = 32
+VERIFIED = SampleState.VERIFIED
 
 
 @pytest.fixture(autouse=True)
@@ -151,4 +152,30 @@ async def test_groups_that_expire_in_the_next_step_are_read_before_it(are_seals_
     await harness.publish_version()
     harness.deliver_samples(harness.lease_tasks(4))
     assert len(await harness.collect_samples()) == 5
+    await harness.learner.close()
+
+
+@pytest.mark.parametrize("has_screen", [False, True])
+async def test_burst_claims_nothing_after_its_expiring_groups(has_screen, monkeypatch):
+    monkeypatch.setattr(steps, "MAX_SAMPLES_PER_COMMAND", SEAL_SIZE)
+    monkeypatch.setattr(steps, "_MAX_EXPIRING_CLAIM_AGE_S", math.inf)
+    harness = await create_learner_harness(
+        group_size=2, min_batch_samples=2, max_batch_samples=128, max_lag=1
+    )
+    harness.deliver_samples(harness.lease_tasks(2))
+    await harness.collect_samples()
+    harness.deliver_samples(harness.lease_tasks(2)[:1])
+    harness.deliver_samples(harness.lease_tasks(64))
+    await wait_until(lambda: harness.learner._buffer.has_read_samples(64))
+    await harness.publish_version()
+    sample_count = 0
+    async for batch in harness.learner.stream_batches((lambda _: ()) if has_screen else None):
+        if not sample_count:
+            await wait_until(lambda: has_screen or not harness.state.state_counts[VERIFIED])
+            harness.deliver_samples(harness.lease_tasks(16))
+            await wait_until(lambda: not has_screen or harness.state.state_counts[VERIFIED] <= 1)
+            await asyncio.sleep(0.1)
+        sample_count += len(batch.samples)
+    assert sample_count == 65 + 16 * has_screen
+    assert len(await harness.collect_samples()) == 65 + 16
     await harness.learner.close()
