@@ -10,7 +10,6 @@ import contextlib
 import itertools
 import logging
 import math
-from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NamedTuple, TypeVar
 
@@ -67,9 +66,6 @@ class CellLink:
         self.read_bytes_per_s = math.inf
         # The samples of the reads in progress, and those of all finished reads.
         self.pending_count = self.delivered_count = 0
-        # The durations of the last two answered calls, and when the last claim returned.
-        self._latencies_s = deque([0.0, 0.0], maxlen=2)
-        self.claimed_at = -math.inf
         self._ledger = clients.ledger
         self._blobs = clients.blobs
         self._epoch = epoch
@@ -85,19 +81,7 @@ class CellLink:
         self._count_tasks: dict[bool, asyncio.Task[int]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    @property
-    def is_suspended(self) -> bool:
-        return self._suspension_count > 0
-
-    @property
-    def latency_s(self) -> float:
-        """One slow call, as in an election, does not raise it."""
-        return min(self._latencies_s)
-
     async def count_ready_samples(self, allow_partial: bool = False) -> int:
-        return await asyncio.shield(self.start_count(allow_partial))
-
-    def start_count(self, allow_partial: bool) -> asyncio.Task[int]:
         """The call and its timeout outlast a cancelled caller, and the next caller shares them."""
 
         async def update_counts() -> int:
@@ -107,7 +91,7 @@ class CellLink:
 
         if (task := self._count_tasks.get(allow_partial)) is None or task.done():
             task = self._count_tasks[allow_partial] = self._start_task(update_counts())
-        return task
+        return await asyncio.shield(task)
 
     async def claim_samples(self, command: ClaimSamples) -> list[SampleRecord]:
         command = replace(command, claim_index=next(self._claim_indexes))
@@ -115,7 +99,6 @@ class CellLink:
             lambda: self._ledger.submit(command), lambda late: self._release_records(late.records)
         )
         self.unclaimed = claimed.unclaimed if claimed else SampleCounts()
-        self.claimed_at = asyncio.get_running_loop().time()
         return claimed.records if claimed else []
 
     async def read_claimed_samples(
@@ -237,7 +220,6 @@ class CellLink:
         if self._suspension_count:
             return None
         call, timeout_s = self._start_task(send()), self._timeout_s
-        started_at = asyncio.get_running_loop().time()
 
         def handle_late_result(result: T) -> None:
             undo(result)
@@ -253,8 +235,6 @@ class CellLink:
         if (result := _get_result(call) if call.done() else None) is None:
             # The concurrent calls of one outage count as one late answer.
             self._suspend(call, undo if self._suspension_count else handle_late_result)
-        else:
-            self._latencies_s.append(asyncio.get_running_loop().time() - started_at)
         return result
 
     def _set_timeout(self, timeout_s: float) -> None:

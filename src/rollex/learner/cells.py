@@ -35,16 +35,11 @@ from rollex.protocol.queries import CountReadySamples, GetStatus, ListBatches, L
 _POLL_INTERVAL_S = 0.05
 # Concurrent reads share the learner's own link, so a smaller difference says nothing about a cell.
 _RATE_RATIO = 4
-# A cell is slow if its calls take this much longer than the fastest cell's. Unless it has more to
-# give than the others, claims then leave it out for this multiple of its latency.
-_MAX_EXTRA_LATENCY_S = 0.25
-_SLOW_CLAIM_INTERVAL_FACTOR = 8
 # A claim visits every cell for one kind of group before it takes the next kind from any.
 _SCOPE_PASSES = {
     ClaimScope.EXPIRING_OR_COMPLETE: [ClaimScope.EXPIRING, ClaimScope.COMPLETE],
     ClaimScope.ALL: [ClaimScope.EXPIRING, ClaimScope.COMPLETE, ClaimScope.ALL],
 }
-_EXPIRING_SCOPES = (ClaimScope.EXPIRING, ClaimScope.EXPIRING_NEXT)
 
 
 class MultiCellSupply:
@@ -75,13 +70,10 @@ class MultiCellSupply:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + wait_s
         while True:
-            for link in (slow_links := self._list_slow_links()):
-                link.start_count(query.allow_partial)
-            links = [link for link in self._links if link not in slow_links]
-            await asyncio.gather(*(link.count_ready_samples(query.allow_partial) for link in links))
-            counts = self._sum_counts()
-            if counts.ready_count >= query.min_count or loop.time() >= deadline:
-                return counts
+            polls = (link.count_ready_samples(query.allow_partial) for link in self._links)
+            count = sum(await asyncio.gather(*polls))
+            if count >= query.min_count or loop.time() >= deadline:
+                return self._sum_counts()
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def claim_samples(self, command: ClaimSamples) -> ClaimedSamples:
@@ -201,39 +193,16 @@ class MultiCellSupply:
         if command.max_count == 0:
             await asyncio.gather(*(link.claim_samples(command) for link in self._links))
             return ClaimedSamples([], self._sum_counts())
-
-        async def visit_cell(link: CellLink, scope: ClaimScope) -> None:
-            nonlocal command
-            if command.max_count > 0 and command.max_bytes != 0:
-                claimed = await link.claim_samples(replace(command, scope=scope))
-                command = _deduct_records(command, claimed)
-                records.extend(claimed)
-
         self._claim_order.rotate(-1)
-        # A claim of only expiring groups is their last chance.
-        slow_links = [] if command.scope in _EXPIRING_SCOPES else self._list_slow_links()
-        now, skipped_links = asyncio.get_running_loop().time(), []
-        for link in slow_links:
-            if now - link.claimed_at > _SLOW_CLAIM_INTERVAL_FACTOR * link.latency_s:
-                await visit_cell(link, min(command.scope, ClaimScope.EXPIRING_OR_COMPLETE))
-            else:
-                skipped_links.append(link)
         for scope in scopes:
             has_counts = scope is ClaimScope.COMPLETE and scope is not scopes[0]
             for link in self._claim_order:
-                if link not in slow_links and (link.unclaimed.ready_count or not has_counts):
-                    await visit_cell(link, scope)
-        for link in slow_links:
-            has_more = link in skipped_links and link.unclaimed.ready_count > len(records)
-            if command.min_count or has_more:
-                await visit_cell(link, command.scope)
+                has_room = command.max_count > 0 and command.max_bytes != 0
+                if has_room and (link.unclaimed.ready_count or not has_counts):
+                    claimed = await link.claim_samples(replace(command, scope=scope))
+                    command = _deduct_records(command, claimed)
+                    records += claimed
         return ClaimedSamples(records, self._sum_counts())
-
-    def _list_slow_links(self) -> list[CellLink]:
-        """A suspended cell is neither slow nor the fastest, since its calls return at once."""
-        links = [link for link in self._links if not link.is_suspended]
-        max_latency_s = min((link.latency_s for link in links), default=0) + _MAX_EXTRA_LATENCY_S
-        return [link for link in links if link.latency_s > max_latency_s]
 
     def _sum_counts(self) -> SampleCounts:
         return SampleCounts(

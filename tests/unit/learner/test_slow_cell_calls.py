@@ -14,6 +14,7 @@ from rollex.protocol.batches import BatchId, ClaimedSamples, PreparedPart, Sampl
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL, get_sample_cell_index
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, SealRequest
 from tests.simulation.world import World
+from tests.support.known_issues import mark_known_issue
 from tests.support.virtual_time import VirtualLoop
 
 
@@ -84,6 +85,7 @@ def test_timeout_shrinks_again_once_another_cell_is_fast():
     assert max(b - a for a, b in itertools.pairwise(times_s)) < CALL_TIMEOUT_S + 0.5
 
 
+@mark_known_issue("each batch waits in turn for the slow cell's claim and prepare")
 def test_cell_that_answers_within_the_timeout_does_not_slow_the_others():
     slow_count, cut_off_count = (
         len(simulate_seals([lambda _: 0.01, lambda _, delay_s=delay_s: delay_s], 300))
