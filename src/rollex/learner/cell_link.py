@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.reading import SampleReader
+from rollex.learner.slow_cells import SlowCells
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.batches import BatchId, PreparedPart, SampleCounts, SampleRecord, StoredBatch
 from rollex.protocol.cells import CELL_REPORT_INTERVAL_S
@@ -56,7 +57,8 @@ class CellLink:
         problems: StoredProblems,
         epoch: int,
         list_current_cells: Callable[[], Awaitable[list[int]]],
-        report_unreachable_cell: Callable[[int], Awaitable[None]],
+        report_unreachable_cell: Callable[[int], Coroutine[Any, Any, None]],
+        slow_cells: SlowCells | None = None,
     ) -> None:
         self.index = index
         self.reader = SampleReader(clients.ledger, clients.blobs, problems)
@@ -71,6 +73,7 @@ class CellLink:
         self._epoch = epoch
         self._list_current_cells = list_current_cells
         self._report_unreachable_cell = report_unreachable_cell
+        self._slow_cells = slow_cells or SlowCells(index + 1)
         self._claim_indexes = itertools.count()
         # Samples whose read has finished without a payload, as opposed to timing out.
         self._lost_ids: set[int] = set()
@@ -81,7 +84,14 @@ class CellLink:
         self._count_tasks: dict[bool, asyncio.Task[int]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
 
+    @property
+    def is_left_out(self) -> bool:
+        return self._slow_cells.compute_debt_s(self.index) > 0
+
     async def count_ready_samples(self, allow_partial: bool = False) -> int:
+        return await asyncio.shield(self.start_count(allow_partial))
+
+    def start_count(self, allow_partial: bool) -> asyncio.Task[int]:
         """The call and its timeout outlast a cancelled caller, and the next caller shares them."""
 
         async def update_counts() -> int:
@@ -91,14 +101,17 @@ class CellLink:
 
         if (task := self._count_tasks.get(allow_partial)) is None or task.done():
             task = self._count_tasks[allow_partial] = self._start_task(update_counts())
-        return await asyncio.shield(task)
+        return task
 
     async def claim_samples(self, command: ClaimSamples) -> list[SampleRecord]:
         command = replace(command, claim_index=next(self._claim_indexes))
+        started_at = asyncio.get_running_loop().time()
         claimed = await self._call(
             lambda: self._ledger.submit(command), lambda late: self._release_records(late.records)
         )
         self.unclaimed = claimed.unclaimed if claimed else SampleCounts()
+        if claimed:
+            self._record_wait(started_at, len(claimed.records))
         return claimed.records if claimed else []
 
     async def read_claimed_samples(
@@ -118,11 +131,14 @@ class CellLink:
         lost_ids = [key for key in request.unreadable_sample_ids if key in self._lost_ids]
         self._lost_ids.difference_update(lost_ids)
         command = PrepareBatch(replace(request, unreadable_sample_ids=lost_ids))
+        started_at = asyncio.get_running_loop().time()
         contents = await self._call(
             lambda: self._ledger.submit(command), lambda _: self.abort_batch(request)
         )
         if contents is None:
             self.abort_batch(request)
+        else:
+            self._record_wait(started_at, 0)
         return contents
 
     def start_prepare(self, request: SealRequest) -> Preparation:
@@ -220,6 +236,7 @@ class CellLink:
         if self._suspension_count:
             return None
         call, timeout_s = self._start_task(send()), self._timeout_s
+        started_at = asyncio.get_running_loop().time()
 
         def handle_late_result(result: T) -> None:
             undo(result)
@@ -235,7 +252,15 @@ class CellLink:
         if (result := _get_result(call) if call.done() else None) is None:
             # The concurrent calls of one outage count as one late answer.
             self._suspend(call, undo if self._suspension_count else handle_late_result)
+        else:
+            latency_s = asyncio.get_running_loop().time() - started_at
+            self._slow_cells.record_latency(self.index, latency_s)
         return result
+
+    def _record_wait(self, started_at: float, sample_count: int) -> None:
+        self._slow_cells.record_wait(self.index, started_at, sample_count)
+        if self._slow_cells.compute_debt_s(self.index) > CALL_TIMEOUT_S:
+            self._start_task(self._report_unreachable_cell(self.index))
 
     def _set_timeout(self, timeout_s: float) -> None:
         self._timeout_s = max(CALL_TIMEOUT_S, timeout_s)
@@ -262,6 +287,7 @@ class CellLink:
         if not self._suspension_count:
             logger.warning("cell %d is unavailable; taking samples from the others", self.index)
         self._suspension_count += 1
+        self._slow_cells.record_suspension(self.index)
         self._start_task(resume_cell())
 
     def _release_records(self, records: list[SampleRecord]) -> None:

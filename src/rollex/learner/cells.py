@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink, Preparation, RateComparison
+from rollex.learner.slow_cells import SlowCells
 from rollex.learner.supply import ReplayedSamples, WithdrawnBatch
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.batches import (
@@ -50,6 +51,7 @@ class MultiCellSupply:
     ) -> None:
         self._root = cells[0].ledger
         self._epoch = epoch
+        self._slow_cells = SlowCells(len(cells))
         self._links = [
             CellLink(
                 index,
@@ -58,6 +60,7 @@ class MultiCellSupply:
                 epoch,
                 self._list_current_cells,
                 self._report_unreachable_cell,
+                self._slow_cells,
             )
             for index, clients in enumerate(cells)
         ]
@@ -70,10 +73,14 @@ class MultiCellSupply:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + wait_s
         while True:
-            polls = (link.count_ready_samples(query.allow_partial) for link in self._links)
-            count = sum(await asyncio.gather(*polls))
-            if count >= query.min_count or loop.time() >= deadline:
-                return self._sum_counts()
+            polls = {link: link.start_count(query.allow_partial) for link in self._links}
+            # A slow cell's count is that of its last answer.
+            for link, poll in polls.items():
+                if not self._slow_cells.is_slow(link.index):
+                    await asyncio.shield(poll)
+            counts = self._sum_counts()
+            if counts.ready_count >= query.min_count or loop.time() >= deadline:
+                return counts
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def claim_samples(self, command: ClaimSamples) -> ClaimedSamples:
@@ -197,7 +204,7 @@ class MultiCellSupply:
         for scope in scopes:
             has_counts = scope is ClaimScope.COMPLETE and scope is not scopes[0]
             for link in self._claim_order:
-                has_room = command.max_count > 0 and command.max_bytes != 0
+                has_room = command.max_count > 0 and command.max_bytes != 0 and not link.is_left_out
                 if has_room and (link.unclaimed.ready_count or not has_counts):
                     claimed = await link.claim_samples(replace(command, scope=scope))
                     command = _deduct_records(command, claimed)
@@ -205,9 +212,9 @@ class MultiCellSupply:
         return ClaimedSamples(records, self._sum_counts())
 
     def _sum_counts(self) -> SampleCounts:
+        counts = [link.unclaimed for link in self._links if not link.is_left_out]
         return SampleCounts(
-            sum(link.unclaimed.ready_count for link in self._links),
-            sum(link.unclaimed.expiring_count for link in self._links),
+            sum(each.ready_count for each in counts), sum(each.expiring_count for each in counts)
         )
 
     async def _commit_batch(self, command: CommitBatch) -> tuple[int, bool]:

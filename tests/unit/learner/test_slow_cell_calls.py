@@ -14,7 +14,6 @@ from rollex.protocol.batches import BatchId, ClaimedSamples, PreparedPart, Sampl
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL, get_sample_cell_index
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, SealRequest
 from tests.simulation.world import World
-from tests.support.known_issues import mark_known_issue
 from tests.support.virtual_time import VirtualLoop
 
 
@@ -38,13 +37,19 @@ class SlowLedger:
         return [0, 1]
 
 
-def simulate_seals(latency_functions, duration_s):
+class EmptyLedger(SlowLedger):
+    async def submit(self, command, **options):
+        result = await super().submit(command, **options)
+        return ClaimedSamples([], SampleCounts()) if isinstance(command, ClaimSamples) else result
+
+
+def simulate_seals(latency_functions, duration_s, ledger_types=(SlowLedger, SlowLedger)):
     """Return the time and the cell indexes of each batch that has samples."""
     world = World(seed=0)
     world.ms_per_tick = 1
     loop, seals = VirtualLoop(world), []
     cells = [
-        SimpleNamespace(ledger=SlowLedger(index, get_latency_s), blobs=None)
+        SimpleNamespace(ledger=ledger_types[index](index, get_latency_s), blobs=None)
         for index, get_latency_s in enumerate(latency_functions)
     ]
     supply = MultiCellSupply(cells, None, 1, 0)
@@ -85,13 +90,24 @@ def test_timeout_shrinks_again_once_another_cell_is_fast():
     assert max(b - a for a, b in itertools.pairwise(times_s)) < CALL_TIMEOUT_S + 0.5
 
 
-@mark_known_issue("each batch waits in turn for the slow cell's claim and prepare")
 def test_cell_that_answers_within_the_timeout_does_not_slow_the_others():
     slow_count, cut_off_count = (
         len(simulate_seals([lambda _: 0.01, lambda _, delay_s=delay_s: delay_s], 300))
         for delay_s in (1.5, 1000)
     )
     assert slow_count >= 0.5 * cut_off_count
+
+
+def test_slow_cell_is_not_left_out_if_no_other_supplies_samples():
+    seals = simulate_seals([lambda _: 0.01, lambda _: 1.5], 300, (EmptyLedger, SlowLedger))
+    # A batch needs two claims and a prepare.
+    assert len(seals) >= 0.9 * 300 / (3 * 1.5)
+
+
+def test_slow_cell_keeps_a_share_and_is_in_every_batch_once_it_is_fast():
+    seals = simulate_seals([lambda _: 0.01, lambda time_s: 1.5 if time_s < 100 else 0.01], 160)
+    assert any(1 in indexes for time_s, indexes in seals if 50 < time_s < 100)
+    assert all(1 in indexes for time_s, indexes in seals if time_s > 130)
 
 
 @pytest.mark.parametrize("latency_s", [1.5, 1000])
