@@ -484,7 +484,9 @@ def check_invariants(state):
     for group in state.scheduling.groups.values():
         if (claim := group.whole_claim) and group.claimed_count == claim.statistics.count:
             members = list_claimed_samples(state, msgspec.msgpack.decode(claim.encoded_ids))
-            assert claim == describe_whole_claim(state, group, members)
+            expected = describe_whole_claim(state, group, members)
+            # A claim from a format-6 snapshot has no prefixes.
+            assert claim in (expected, msgspec.structs.replace(expected, key_prefixes=b""))
             assert claim.statistics.count == group.unfinished_count and group.first_part is None
 
     check_verification(state, acknowledged)

@@ -94,3 +94,21 @@ def test_forwarded_ban_refuses_only_a_part_with_its_key(is_in_batch):
             batch.commit()
     else:
         assert batch.commit() == 0
+
+
+@pytest.mark.parametrize("is_from_format_6", [False, True])
+def test_part_has_the_key_prefix_of_each_sample(is_from_format_6):
+    batch = PreparedBatch(CELL_INDEX)
+    cell, workers = batch.cell, batch.cell.state.workers
+    for worker in batch.workers:
+        worker.submit_samples(2)
+    cell.verify_all()
+    sample_ids, records = cell.claim_samples()
+    if is_from_format_6:
+        cell.state.get_group(records[1].task_id).whole_claim.key_prefixes = b""
+    cell.state.get_group(records[0].task_id).whole_claim = None
+    command = commands.PrepareBatch(cell.create_seal_request(sample_ids))
+    part = cell.apply(command)
+    keys = [workers[cell.state.samples[key].worker_id].public_key for key in part.sample_ids]
+    assert len(keys) == 4 and part.key_prefixes == b"".join(key[:4] for key in keys)
+    assert cell.apply(command) == part
