@@ -8,6 +8,6 @@
 
 **Rejected.** Refusing an inode that an earlier version had: a deleted file's number is reused at once, so correct trainers would be refused too.
 
-**Cost.** For a trainer that publishes paths, one more file of the model's size during each such upload, at most every 16 versions. Without space for it, the upload reads the original as before.
+**Cost.** For a trainer that publishes paths, one more file of the model's size during each such upload, at most every 16 versions. Without space for it, the next `publish_version` waits for the whole upload, and a replay makes its copy in memory.
 
-**Tests.** The two on weights files in tests/integration/learner/test_restart_checks.py.
+**Tests.** The three on weights files in tests/integration/learner/test_restart_checks.py.

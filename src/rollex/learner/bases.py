@@ -100,8 +100,10 @@ class BasePublisher:
             self._next_version = min(base_due, merge_due)
             if version < self._next_version:
                 return
-            weights = await copy_mapped_weights(weights)
-            self._is_file_unused.set()
+            # Without space for a copy, the next publication waits for the whole upload.
+            with contextlib.suppress(OSError):
+                weights = await copy_mapped_weights(weights)
+                self._is_file_unused.set()
             is_merged = await self._add_merged_delta(epoch, base.version, weights)
             if is_merged and version < base_due:
                 return
@@ -165,7 +167,7 @@ class BasePublisher:
 async def copy_mapped_weights(weights: Weights) -> Weights:
     """Return weights that outlast a rewrite of their file, which would raise SIGBUS in a reader.
 
-    The copy is a file without a name, beside the original. Without space for it, they are as given.
+    The copy is a file without a name, beside the original. Raise `OSError` without space for it.
     """
 
     def copy_file(directory: Path) -> Weights:
@@ -176,10 +178,9 @@ async def copy_mapped_weights(weights: Weights) -> Weights:
         # With a path, an upload still checks the hash: the file may have changed before the copy.
         return replace(weights, buffer=buffer)
 
-    if weights.path is not None:
-        with contextlib.suppress(OSError):
-            return await asyncio.to_thread(copy_file, weights.path.parent)
-    return weights
+    if weights.path is None:
+        return weights
+    return await asyncio.to_thread(copy_file, weights.path.parent)
 
 
 def plan_versions(manifest: Manifest, interval: int, has_disk_limit: bool) -> tuple[int, int]:

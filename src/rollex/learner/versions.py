@@ -208,7 +208,11 @@ class VersionChain:
         """
         is_latest, held = weights.version == self.latest_version, self._held_weights
         if held and held.version == weights.version - 1 and not is_latest:
-            self._held_weights = await copy_mapped_weights(held)
+            try:
+                self._held_weights = await copy_mapped_weights(held)
+            except OSError:
+                # The measurement holds two further versions in memory.
+                self._held_weights = replace(held, buffer=bytes(held.buffer), path=None)
         if self._has_measured_replay and not is_latest:
             return
         try:

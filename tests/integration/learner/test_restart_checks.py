@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import math
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -245,7 +247,40 @@ async def test_weights_file_may_be_rewritten_once_the_next_version_is_published(
     assert list_snapshots(manifest.artifacts)[-1].version == 16, caplog.text
 
 
-async def test_inexact_replay_may_alternate_between_two_weights_files(tmp_path):
+@pytest.fixture
+def full_disk(monkeypatch):
+    error = OSError(errno.ENOSPC, "No space left on device")
+    temporary_files = mock.Mock(TemporaryFile=mock.Mock(side_effect=error))
+    monkeypatch.setattr("rollex.learner.bases.tempfile", temporary_files)
+
+
+async def test_publication_waits_for_the_upload_of_a_file_that_cannot_be_copied(
+    tmp_path, monkeypatch, full_disk
+):
+    async def store_later(put, weights, **options):
+        with contextlib.suppress(TimeoutError):
+            await wait_until(lambda: written_versions[-1] > weights.version + 1, timeout_s=0.5)
+        rewritten.append(written_versions[-1] > weights.version + 1)
+        return await store_snapshot(put, weights, **options)
+
+    harness, written_versions, rewritten = await create_harness(), [], []
+    monkeypatch.setattr("rollex.learner.bases.store_snapshot", store_later)
+    for version in range(1, 21):
+        (path := tmp_path / f"{version % 2}.safetensors").write_bytes(build_weights(version))
+        written_versions.append(version)
+        await harness.learner.publish_version(TrainerState(path, b"checkpoint"))
+    await harness.learner.wait_for_uploads()
+    assert rewritten == [False]
+    manifest = (await harness.ledger.query(GetRun())).manifest
+    assert list_snapshots(manifest.artifacts)[-1].version == 16
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+async def test_inexact_replay_may_alternate_between_two_weights_files(
+    tmp_path, request, is_disk_full
+):
+    if is_disk_full:
+        request.getfixturevalue("full_disk")
     harness = await create_harness(allow_inexact_replay=True)
     await publish_values(harness, [1, 2, 3, 4, 5])
     await harness.restart_learner()
