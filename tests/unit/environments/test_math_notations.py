@@ -204,6 +204,8 @@ def test_a_denied_box_is_no_answer():
         (r"Prove that $a^2+b^2 \ge 2ab$.", r"a^2 + b^2 \geq 2ab"),
         ("How many?", "3 + 4.\nAnswer: She has 7 apples."),
         ("How many?", "3 + 4 = 7.\nAnswer: seven apples"),
+        ("The locus consists of how many circles?", "Two circles"),
+        ("What is left?", "seven apples"),
     ],
 )
 def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
@@ -223,10 +225,15 @@ def test_prose_counts_by_its_meaning(expected, reference, completion):
     check_rewards(expected, reference, [completion])
 
 
-@mark_known_issue("a number word with a noun is taken for a count in prose")
 def test_a_text_reference_may_start_with_a_number_word(tmp_path):
     rows = [{"question": "What is the locus?", "answer": each} for each in ("Two circles", "x=1")]
     assert len(MathEnvironment(write_rows(tmp_path / "a.jsonl", rows)).load_problems()) == 2
+
+
+def test_a_figure_with_a_number_word_is_scored():
+    prompt = "Determine if the graph of the equation below is a line, two lines, or empty."
+    check_rewards(1, r"\text{two lines}", format_boxes(r"\text{Two lines}", "two lines"), prompt)
+    check_rewards(0, r"\text{two lines}", format_boxes(r"\text{line}", "2"), prompt)
 
 
 def test_a_constant_that_precedes_a_bracket_may_be_distributed():

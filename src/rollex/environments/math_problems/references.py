@@ -39,9 +39,14 @@ _PLACEHOLDER = re.compile(
     | (?:证明|答案)?(?:略|详?见解析|见解答) | 证明 | [?]+ ) [)\]>]?"""
 )
 # The number alone is a correct answer to such a text.
-_STATED_COUNT = re.compile(
-    r"""(?x) (?:He|She|They|It|We|There)(?:\ [a-z]+)+\ \d+(?:\ [a-z]+)*\.?
-    | (?i:two|three|four|five|six|seven|eight|nine|ten|eleven|twelve)\ [a-z]+s\.?"""
+_STATED_COUNT = re.compile(r"(?:He|She|They|It|We|There)(?: [a-z]+)+ \d+(?: [a-z]+)*\.?")
+_SPELLED_COUNT = re.compile(
+    r"(?i:two|three|four|five|six|seven|eight|nine|ten|eleven|twelve) [a-z]+s\.?"
+)
+# To such a question, "two lines" is a kind of figure, and no count.
+_FIGURE_QUESTION = re.compile(
+    r"(?is)(?!.*\b(?:how \w|number of)).*\b(?:locus|graph of the equation|(?:what|which) "
+    r"(?:(?:kind|type) of )?(?:figure|shape|curve))\b"
 )
 _INTEGER = re.compile(r"0|-?[1-9][0-9]{0,99}")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
@@ -98,7 +103,8 @@ def read_reference(field: object, prompt: str) -> str:
         raise ValueError(f"the answer {field!r:.60} is empty")
     if is_placeholder(text):
         raise UnsolvableRowError(f"the answer {text!r} is a placeholder, with no value to compare")
-    if len(text) > MAX_ANSWER_LENGTH or (reference.type is ReferenceType.TEXT and _is_prose(text)):
+    is_prose = reference.type is ReferenceType.TEXT and _is_prose(text, prompt)
+    if len(text) > MAX_ANSWER_LENGTH or is_prose:
         error_type = ValueError if "\n" in text else UnsolvableRowError
         raise error_type(f"the answer {text!r:.60} is prose or too long, with no value to compare")
     if len(re.findall(r"(?<!\\)\{", text)) > text.count("}"):
@@ -151,11 +157,13 @@ def _find_verdict(text: str, prompt: str) -> str:
     return "" if has_numbers or is_relation else verdict
 
 
-def _is_prose(source: str) -> bool:
+def _is_prose(source: str, prompt: str) -> bool:
     """Whether `source` is long, has several sentences, or is a sentence around a number."""
     word_count = len(WORD.findall(text := remove_formatting(source)))
     is_sentence = word_count > 3 and re.fullmatch(r".* \d+\b.*\.", text)
     is_sentence = is_sentence or _STATED_COUNT.fullmatch(text)
+    if _SPELLED_COUNT.fullmatch(text) and not _FIGURE_QUESTION.match(prompt):
+        return True
     return bool(
         word_count > _MAX_TEXT_WORD_COUNT or is_sentence or re.search(r"[a-z]{3}\. [A-Z]", text)
     )
