@@ -13,3 +13,5 @@ A restored log must replace earlier ones, so at first it was exempt, and one lag
 **Cost.** Deleting all three directories to start afresh now needs the command.
 
 **Tests.** tests/unit/consensus/test_operator_permissions.py and tests/integration/replica/test_returning_disks.py.
+
+**Still open.** Three machines that reboot unmounted while no server runs found an empty ledger. `test_three_machines_that_reboot_unmounted_found_no_ledger` is expected to fail. A marker on each system disk would show it, but rollex knows no durable directory outside the volume.

@@ -9,3 +9,5 @@
 **Fix and cost.** [Servers are witnesses](witnesses.md). The ledger waits, and names `--from-survivor`.
 
 **Tests.** tests/unit/consensus/test_witnesses.py, and the last two of tests/integration/replica/test_returning_disks.py.
+
+**Still open.** A rollback that no witness remembers, or reports in time. `test_rollback_that_no_witness_remembers_does_not_resume` is expected to fail. Only a witness that writes before each acknowledgement would close it, which makes it a further ledger node.

@@ -11,3 +11,5 @@
 **Cost.** A reload reads the file to its end. Problems that 0.7.0 stored have no digest, so appended rows still go unnoticed there.
 
 **Tests.** `test_a_reload_notices_rows_that_it_would_load`.
+
+**Still open.** `test_a_reload_notices_a_row_after_the_problems_that_0_7_0_stored` is expected to fail. Loading the rows after the last stored one would also find those that 0.7.0 skipped and this release accepts, and so refuse an unchanged file after the upgrade.

@@ -11,3 +11,5 @@
 **Cost.** At most an eighth of the throughput. The first batch is taken before any measurement, and can still age out. `huggingface` keeps its fixed batch of 12.
 
 **Tests.** `test_long_prompts_lower_the_batch` in tests/unit/policies/int8/test_policy.py.
+
+**Still open** for `huggingface`, whose decoder measures no times. The test of the same name in tests/unit/policies/test_huggingface.py is expected to fail.

@@ -16,3 +16,5 @@ Counting scores that are not exact, such as those of `python`: a worker of an ea
 **Cost.** One appended field. A key can still have under half of its samples rejected, or claim false scores of a scorer that is not deterministic. Neither sets a reward.
 
 **Tests.** tests/unit/exchange/test_rejections.py.
+
+**Still open.** False scores of a scorer that is not reproducible. Counting them for current workers only would not help, since a worker reports its own release. `test_constant_claims_above_a_score_that_is_not_reproducible_throttle` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** Two tests of tests/unit/cluster/test_rotation.py match the advice.
+
+**Still open.** `test_retire_locks_out_no_host_that_missed_the_rotation` is expected to fail. A check needs every host to report its credentials to the ledger.

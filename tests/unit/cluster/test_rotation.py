@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import shutil
 import ssl
 import time
@@ -18,6 +19,7 @@ from rollex.cluster.config.credentials import (
     load_certificate,
     load_secret,
     load_security,
+    read_secrets,
 )
 from rollex.cluster.config.schema import load_config
 from rollex.cluster.config.writer import update_config_file
@@ -40,6 +42,7 @@ from rollex.worker.directory import DirectoryDisk
 from rollex.worker.disk import MemoryDisk
 from rollex.worker.trust import OperatorTrust
 from tests.support.cluster import run_rollex
+from tests.support.known_issues import mark_known_issue
 
 DOCUMENT = PluginSpec("any document")
 INIT_FLAGS = ["--ledger=a", "--ledger=b", "--ledger=c", "--gateway=a"]
@@ -77,6 +80,20 @@ def test_workers_accept_a_rotation_from_a_copy_that_predates_two_others(tmp_path
     for name in ("own", "own", "copy"):
         signer = rotate_and_retire(tmp_path / name)
         assert open_as_worker(tmp_path / "worker", invite, signer) == DOCUMENT
+
+
+@mark_known_issue("`retire` does not reach the hosts")
+async def test_retire_locks_out_no_host_that_missed_the_rotation(tmp_path):
+    await run_rollex("init", fleet := tmp_path / "fleet", *INIT_FLAGS)
+    installed = shutil.copytree(fleet / "hosts/b", tmp_path / "b")
+    rotate_credentials(fleet / "rollex.toml", None)
+    with contextlib.suppress(ConfigError):
+        retire_credentials(fleet / "rollex.toml")
+    old_secrets, new_secrets = (
+        read_secrets(path / "credentials", Credential.CLUSTER_SECRET)
+        for path in (installed, fleet / "hosts/a")
+    )
+    assert set(old_secrets) & set(new_secrets)
 
 
 async def test_prepared_root_makes_earlier_invites_trust_a_public_certificate(tmp_path):

@@ -11,6 +11,7 @@ from rollex.consensus.witnesses import (
     get_commit_point,
 )
 from tests.simulation.disk import Image, SimulatedDisk
+from tests.support.known_issues import mark_known_issue
 from tests.unit.consensus.test_repeated_recoveries import create_restored_disk
 from tests.unit.consensus.test_scenarios import Nodes
 
@@ -122,6 +123,15 @@ def test_witness_on_a_ledger_machine_ends_the_wait_only_if_there_is_no_other(
     nodes.report_points(nodes.point, is_independent=False)
     assert not nodes.has_leader_after(STALE_REPORT_WAIT_MS - 1000)
     assert nodes.has_leader_after(30_000) != has_independent_witness
+
+
+@mark_known_issue("nothing that reports in time remembers the lost entries")
+@pytest.mark.parametrize("has_memory", [False, True], ids=["new witness", "short rollback"])
+def test_rollback_that_no_witness_remembers_does_not_resume(nodes, has_memory):
+    nodes.roll_disks_back(nodes.a, nodes.b)
+    nodes.start(0, 1, 2)
+    nodes.report_points(*[nodes.early_point] * has_memory)
+    assert not nodes.has_leader_after(30_000)
 
 
 def test_one_rebooted_node_needs_no_witness(nodes):

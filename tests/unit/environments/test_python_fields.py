@@ -134,6 +134,14 @@ def test_a_reload_notices_rows_that_it_would_load(tmp_path, change):
     assert (environment.reload_problems(stored) == stored) == (change == "none")
 
 
+@mark_known_issue("without a digest, an appended row looks like one that 0.7.0 skipped")
+def test_a_reload_notices_a_row_after_the_problems_that_0_7_0_stored(tmp_path):
+    stored = PythonEnvironment(write_rows(tmp_path / "a", [CASES])).load_problems()
+    del stored[-1].reference["rows_digest"]
+    path = write_rows(tmp_path / "b", [CASES, CASES | {"question": "Another."}])
+    assert PythonEnvironment(path).reload_problems(stored) != stored
+
+
 def find_skip_reason(environment, tests):
     row = {"question": "Write `f`.", "test": f"import pytest, unittest\n{tests}"}
     return environment._find_defect(row, parse_row(row)) or ""

@@ -4,6 +4,7 @@ import pytest
 
 from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.records import UndecidedCause
+from tests.support.known_issues import mark_known_issue
 from tests.support.voters import FIRST, SECOND, THIRD, Scenario
 
 PASS, FAIL, DOUBTFUL, ERROR = Outcome
@@ -88,3 +89,14 @@ def test_frequent_claims_above_an_exact_score_throttle(
     causes = [each.last_cause for each in scenario.verification.undecided_checks.values()]
     assert causes == [UndecidedCause.FALSE_SCORE] * is_throttled
     assert not scenario.state.bans
+
+
+@mark_known_issue("an honest worker of an earlier release makes the same claims")
+def test_constant_claims_above_a_score_that_is_not_reproducible_throttle():
+    scenario = Scenario(False, "abc", claim=2.0)
+
+    def decide_check(_count):
+        for host in (FIRST, THIRD):
+            scenario.cast_vote(host, PASS, certainty=Certainty.VARIABLE)
+
+    assert deliver_until_throttled(scenario, decide_check)

@@ -2,6 +2,7 @@
 
 import json
 import runpy
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,7 +15,7 @@ from rollex.execution import calls
 from rollex.execution.process import ChildProcess
 from rollex.learner.batches import TrainingSample
 from rollex.policies import load_policy
-from rollex.policies.interface import Agreement, GenerationRequest
+from rollex.policies.interface import Agreement, BoundedDecoder, GenerationRequest
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import RefusedError, RollexError
 from rollex.protocol.manifests import Weights
@@ -348,3 +349,23 @@ def test_stop_string_over_two_tokens_ends_a_sample_and_ignoring_it_is_no_ban(tmp
         Agreement.DOUBTFUL,
         Agreement.MISMATCH,
     ]
+
+
+@mark_known_issue("the batch is 12 at any speed, so on a slow machine all of it can age out")
+def test_long_prompts_lower_the_batch(tmp_path, monkeypatch):
+    """A forward pass takes 1 ms for each token."""
+
+    def compute_slowly(cache, model, inputs):
+        time.sleep(0.001 * np.size(inputs))
+        return compute_logits(cache, model, inputs)
+
+    policy = create_policy(tmp_path, max_position_embeddings=512)
+    compute_logits = huggingface.cache.BatchCache.compute_logits
+    monkeypatch.setattr(huggingface.cache.BatchCache, "compute_logits", compute_slowly)
+    decoder = policy.create_decoder()
+    decoder.load_weights(create_weights(policy, 0))
+    for seed in range(4):
+        decoder.add_sequence(seed, GenerationRequest("a " * 400, seed, SamplingParameters(2)))
+        decoder.decode_step()
+    capacity = decoder.estimate_capacity() if isinstance(decoder, BoundedDecoder) else None
+    assert (capacity or policy.batch_size) < policy.batch_size
