@@ -6,12 +6,12 @@
 
 **Cause.** The restored state cannot know later backups (bug-012-backup-checkpoint-not-listed.md), and the call gave its incomplete list as if it were complete.
 
-**Fix.** A restore that finds no readable `backup-checkpoints-INDEX.json` adds a placeholder to the needed checkpoints, and the call raises while that is listed. As an entry of that list it expires with the restored backup, outlives a new run, and enters the records and backups that follow, with no field of its own.
+**Fix.** A backup needs two nodes to write `backup-checkpoints-INDEX.json`, so any two of those files include every backup. A restore that finds fewer than two readable ones adds a placeholder to the needed checkpoints, and the call raises while that is listed. As an entry of that list it expires with the restored backup, outlives a new run, and enters the records and backups that follow, with no field of its own.
 
 **Rejected.** Raising after every restore would also break the trainers for which the list is complete.
 
-**Open.** A node that was down during a later backup has an outdated record, which a restore on it cannot recognize. That backup warns of it.
+**First attempt.** It trusted one file. A node that was down during a later backup has an outdated one, and nothing on that machine shows it.
 
-**Cost.** After such a restore the call raises until 24 more backups, or `--keep-checkpoints`, have been taken. `list_released_checkpoints()` is not affected.
+**Cost.** On separate machines, the operator must copy a second node's file before a restore. A backup with external checkpoints fails if two nodes cannot write theirs. After a restore without two, the call raises until 24 more backups, or `--keep-checkpoints`, have been taken. `list_released_checkpoints()` is not affected.
 
-**Tests.** The last of tests/integration/cluster/test_backup.py. Its second case is the open part.
+**Tests.** The last two of tests/integration/cluster/test_backup.py, and `test_backup_needs_two_nodes_to_record_its_checkpoints` in tests/unit/admin/test_backup_copy.py.

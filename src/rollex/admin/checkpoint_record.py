@@ -1,6 +1,7 @@
 """A file beside each node's directory in cell 0 that lists the checkpoints which backups need.
 
 It outlives that directory, so a restore learns of later backups wherever they were taken or stored.
+A backup needs a majority of the nodes to record it, so any majority of the records includes it.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import logging
 
 import msgspec
 
+from rollex.admin.replica_copy import SourceChangedError
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT, Config
@@ -28,42 +30,43 @@ _logger = logging.getLogger(__name__)
 
 
 async def write_checkpoint_record(config: Config, ledger: LedgerClient, root: RootState) -> None:
-    """A node's failure must not fail the backup."""
+    """Raise `SourceChangedError` unless a majority of the nodes has the record."""
     # `root` predates the backups that have started since, and whose record this one replaces.
     latest = await ledger.query(ListNeededCheckpoints(), timeout_s=ADMIN_TIMEOUT_S)
     needed = dict.fromkeys((*list_needed_checkpoints(root, ListNeededCheckpoints()), *latest))
     external = [checkpoint for checkpoint in needed if isinstance(checkpoint.location, str)]
     data, security = msgspec.json.encode(external), load_security(config.select_cell(0))
 
-    async def write_to_node(address: str) -> None:
+    async def write_to_node(address: str) -> bool:
         try:
             with contextlib.closing(RpcClient(address, security)) as node:
                 await node.call(Method.WRITE_CHECKPOINT_RECORD, data, timeout_s=_WRITE_TIMEOUT_S)
         except RollexError as error:
             _logger.warning(
-                "ledger node %s has not recorded this backup's checkpoints, so restore an older "
-                "backup on another node: %s",
-                address,
-                error,
+                "ledger node %s has not recorded this backup's checkpoints: %s", address, error
             )
+            return False
+        return True
 
     if external:
-        await asyncio.gather(*map(write_to_node, config.ledger.replica_addresses))
+        results = await asyncio.gather(*map(write_to_node, config.ledger.replica_addresses))
+        if 2 * sum(results) <= len(results):
+            raise SourceChangedError("fewer than two ledger nodes have recorded the checkpoints")
 
 
 def adopt_recorded_checkpoints(config: Config, root: RootState) -> None:
-    """Read the record of each node that has run on this machine.
+    """Read each node's record that is on this machine.
 
-    Without one, nothing shows which checkpoints later backups name, and the ledger records that.
+    Without a majority of them, a later backup may be unknown, and the ledger records that.
     """
-    has_record = False
+    record_count = 0
     for path in map(config.get_checkpoint_record_path, range(LEDGER_NODE_COUNT)):
         try:
             if has_entry(path):
                 checkpoints = msgspec.json.decode(path.read_bytes(), type=list[Checkpoint])
                 adopt_checkpoints(root, checkpoints)
-                has_record = True
+                record_count += 1
         except (OSError, ValueError, msgspec.DecodeError) as error:
             _logger.warning("ignoring %s, which lists the checkpoints of backups: %s", path, error)
-    if not has_record:
+    if 2 * record_count <= LEDGER_NODE_COUNT:
         adopt_checkpoints(root, [UNKNOWN_CHECKPOINTS])

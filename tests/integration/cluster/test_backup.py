@@ -35,7 +35,6 @@ from tests.support.cluster import (
     train_steps,
     wait_for_status,
 )
-from tests.support.known_issues import mark_known_issue
 from tests.support.scenario import poll_until
 
 
@@ -430,7 +429,7 @@ async def test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere(
         assert await client.list_needed_checkpoints() == {"uri-1", "uri-2"}
 
 
-async def restore_without_later_backup(cluster, tmp_path, change_record):
+async def restore_without_later_backup(cluster, tmp_path, change_record, has_other_record=False):
     """Return the needed URIs, or None if the ledger refuses to list them."""
     paths = [tmp_path / name / "backup.tar" for name in ("older", "newer")]
     record_path, records = cluster.config.get_checkpoint_record_path(0), []
@@ -446,6 +445,8 @@ async def restore_without_later_backup(cluster, tmp_path, change_record):
     for index in range(LEDGER_NODE_COUNT):
         cluster.config.get_checkpoint_record_path(index).unlink()
     change_record(record_path, records[0])
+    if has_other_record:
+        cluster.config.get_checkpoint_record_path(1).write_bytes(records[1])
     await restore_cluster(cluster, paths[0])
     async with connect_learner(cluster.config_path) as client:
         with contextlib.suppress(RefusedError):
@@ -457,11 +458,7 @@ async def restore_without_later_backup(cluster, tmp_path, change_record):
     "change_record",
     [
         pytest.param(lambda _path, _content: None, id="new machine"),
-        pytest.param(
-            Path.write_bytes,
-            id="node that missed the backup",
-            marks=mark_known_issue("a restore cannot tell that its node's record is outdated"),
-        ),
+        pytest.param(Path.write_bytes, id="node that missed the backup"),
     ],
 )
 async def test_a_restored_ledger_gives_no_list_that_omits_a_later_backup(
@@ -469,3 +466,10 @@ async def test_a_restored_ledger_gives_no_list_that_omits_a_later_backup(
 ):
     uris = await restore_without_later_backup(cluster, tmp_path, change_record)
     assert uris is None or "uri-2" in uris
+
+
+async def test_the_records_of_two_nodes_give_the_whole_list(cluster, tmp_path):
+    uris = await restore_without_later_backup(
+        cluster, tmp_path, Path.write_bytes, has_other_record=True
+    )
+    assert uris == {"uri-1", "uri-2"}

@@ -74,6 +74,21 @@ async def test_record_includes_the_checkpoint_of_a_backup_that_started_later(mon
     assert b"s3://later" in data
 
 
+@pytest.mark.parametrize("failure_count", [1, 2])
+async def test_backup_needs_two_nodes_to_record_its_checkpoints(monkeypatch, failure_count):
+    root = Exchange().state.root
+    root.checkpoint = Checkpoint(1, bytes(32), "s3://checkpoint")
+    results = [UnavailableError("no reply")] * failure_count + [b""] * (3 - failure_count)
+    node, ledger = Mock(call=AsyncMock(side_effect=results)), Mock(query=AsyncMock(return_value=[]))
+    monkeypatch.setattr(checkpoint_record, "load_security", Mock())
+    monkeypatch.setattr(checkpoint_record, "RpcClient", Mock(return_value=node))
+    config = Mock(ledger=Mock(replica_addresses=["a", "b", "c"]))
+    refusal = pytest.raises(replica_copy.SourceChangedError, match="fewer than two")
+    with refusal if failure_count == 2 else contextlib.nullcontext():
+        await checkpoint_record.write_checkpoint_record(config, ledger, root)
+    assert node.call.await_count == 3
+
+
 @pytest.mark.parametrize("cell_index", [0, 1])
 async def test_attempt_after_run_new_belongs_to_the_new_run(monkeypatch, tmp_path, cell_index):
     cells = [Mock(ledger=AsyncMock(leave_run=Mock())) for _ in range(2)]
