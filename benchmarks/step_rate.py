@@ -14,6 +14,8 @@ import contextlib
 import gc
 import heapq
 import itertools
+import os
+import sys
 import time
 from collections import Counter
 from dataclasses import replace
@@ -38,6 +40,7 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Payload, encode_payload
 from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.run import SamplingParameters
+from rollex.protocol.samples import SampleState
 from tests.support.exchange import RECEIPTS, create_artifact, hash_text
 
 NETWORK_DELAY_S = 0.001
@@ -330,12 +333,15 @@ class Trainer:
         return seconds
 
     def _end_seals(self, step):
+        for name in ("VERIFIED", "EXPIRED"):
+            self.counts[name] = sum(
+                cell.state.state_counts[SampleState[name]] for cell in self.cells
+            )
         now, busy_s = CLOCK.get_time(), self._count_busy_seconds() - self.first_busy_s
         print(
             f"step {step}: {now - self.trained_at:.3f} s, of which the publication "
             f"{self.published_at - self.trained_at:.3f}; {dict(self.counts)}; CPU ms:",
             ", ".join(f"{key} {1000 * value:.0f}" for key, value in busy_s.items() if value > 0.01),
-            flush=True,
         )
         for start, end, cell, request, result in self.calls if self.options.lists_calls else ():
             if end > self.trained_at and step:
@@ -345,8 +351,10 @@ class Trainer:
                     f"cell {self.cells.index(cell)} {type(request).__name__} {count or ''}",
                     getattr(getattr(request, "scope", None), "name", ""),
                 )
+        sys.stdout.flush()
         self.step_count += 1
-        CLOCK.schedule(now + self.options.step_s, self._end_training)
+        stall_s = self.options.stall_s if step == 1 else 0
+        CLOCK.schedule(now + self.options.step_s + stall_s, self._end_training)
 
     def _end_training(self):
         self.trained_at, self.first_busy_s = CLOCK.base_s, self._count_busy_seconds()
@@ -363,6 +371,7 @@ def main():
     parser.add_argument("--rank-count", type=int, default=4)
     parser.add_argument("--step-count", type=int, default=5)
     parser.add_argument("--step-s", type=float, default=30)
+    parser.add_argument("--stall-s", type=float, default=0, help="added to step 1's training")
     parser.add_argument("--max-lag", type=int, default=3)
     parser.add_argument("--applier-slowdown", type=float, default=1.0)
     parser.add_argument("--lists-calls", action="store_true", help="print those of rank 0")
@@ -382,6 +391,8 @@ def main():
     for task in tasks:
         if task.done():
             task.result()
+    # The tasks are pending, and their loops cannot run during the interpreter's shutdown.
+    os._exit(0)
 
 
 if __name__ == "__main__":

@@ -36,6 +36,8 @@ from rollex.protocol.queries import CountReadySamples, GetStatus, ListBatches, L
 _POLL_INTERVAL_S = 0.05
 # Concurrent reads share the learner's own link, so a smaller difference says nothing about a cell.
 _RATE_RATIO = 4
+# A smaller share of a claim would mostly need a second call.
+_MIN_SHARE_GROUP_COUNT = 16
 # A claim visits every cell for one kind of group before it takes the next kind from any.
 _SCOPE_PASSES = {
     ClaimScope.EXPIRING_OR_COMPLETE: [ClaimScope.EXPIRING, ClaimScope.COMPLETE],
@@ -47,8 +49,14 @@ class MultiCellSupply:
     """A `SampleSupply`. `cells[0]` also holds the root."""
 
     def __init__(
-        self, cells: Sequence[CellClients], problems: StoredProblems, epoch: int, rank: int
+        self,
+        cells: Sequence[CellClients],
+        problems: StoredProblems,
+        epoch: int,
+        rank: int,
+        group_size: int = 1,
     ) -> None:
+        self._group_size = group_size
         self._root = cells[0].ledger
         self._epoch = epoch
         self._slow_cells = SlowCells(len(cells))
@@ -202,14 +210,33 @@ class MultiCellSupply:
             return ClaimedSamples([], self._sum_counts())
         self._claim_order.rotate(-1)
         for scope in scopes:
+            links = [link for link in self._claim_order if not link.is_left_out]
+            if scope is ClaimScope.EXPIRING and command.max_bytes is None:
+                records, links = await self._claim_expiring_shares(command, links)
+                command = _deduct_records(command, records)
             has_counts = scope is ClaimScope.COMPLETE and scope is not scopes[0]
-            for link in self._claim_order:
-                has_room = command.max_count > 0 and command.max_bytes != 0 and not link.is_left_out
+            for link in links:
+                # A further call is not worth the room for less than a group.
+                min_room = self._group_size if records and not command.min_count else 1
+                has_room = command.max_count >= min_room and command.max_bytes != 0
                 if has_room and (link.unclaimed.ready_count or not has_counts):
                     claimed = await link.claim_samples(replace(command, scope=scope))
                     command = _deduct_records(command, claimed)
                     records += claimed
         return ClaimedSamples(records, self._sum_counts())
+
+    async def _claim_expiring_shares(
+        self, command: ClaimSamples, links: list[CellLink]
+    ) -> tuple[list[SampleRecord], list[CellLink]]:
+        """No count tells where they are, so ask all at once. Also return who may have more."""
+        count = command.max_count // max(1, len(links))
+        if count < _MIN_SHARE_GROUP_COUNT * self._group_size:
+            return [], links
+        share = replace(command, min_count=0, max_count=count, scope=ClaimScope.EXPIRING)
+        parts = await asyncio.gather(*(link.claim_samples(share) for link in links))
+        pairs = zip(links, parts, strict=True)
+        full_links = [link for link, part in pairs if len(part) > count - self._group_size]
+        return [*chain(*parts)], full_links
 
     def _sum_counts(self) -> SampleCounts:
         counts = [link.unclaimed for link in self._links if not link.is_left_out]

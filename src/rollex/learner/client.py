@@ -561,7 +561,9 @@ class LearnerClient(LoopOwner):
     def _create_supply(self) -> SampleSupply:
         if len(self._cells) == 1:
             return SingleCellSupply(self._cells[0], self._stored)
-        return MultiCellSupply(self._cells, self._stored, self.epoch, self._rank.index)
+        return MultiCellSupply(
+            self._cells, self._stored, self.epoch, self._rank.index, self.settings.group_size
+        )
 
     async def _load_run(self, create_initial_state: Callable[[], TrainerState] | None) -> RunView:
         environment, view = self.settings.environment, await self._ledger.query(GetRun())
