@@ -92,7 +92,7 @@ def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Conn
 
     def send_metrics() -> None:
         pipe.recv()
-        names = ("compacted_bytes_total", "disk_bytes", "read_bytes_total")
+        names = ("compacted_bytes_total", "disk_bytes", "read_bytes_total", "current")
         pipe.send([REGISTRY.get_sample_value(f"rollex_store_{name}") or 0 for name in names])
 
     reduce_garbage_collection()
@@ -311,9 +311,9 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
         jobs.append(ledger.pin_payloads(pin_socket))
     tasks = [asyncio.create_task(job) for job in jobs]
 
-    def read_store_metrics() -> list[float]:
-        pipes[0].send(None)
-        return list(pipes[0].recv())
+    def read_store_metrics(index: int = 0) -> list[float]:
+        pipes[index].send(None)
+        return list(pipes[index].recv())
 
     def read_counters() -> dict[str, float]:
         return {
@@ -338,8 +338,10 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
     ledger.latencies_s.clear()
     before = read_counters()
     peak_bytes = 0.0
+    repair_s = 0
     for _ in range(arguments.duration_s):
         await asyncio.sleep(1)
+        repair_s += not (await asyncio.to_thread(read_store_metrics, NODE_INDEXES[-1]))[3]
         peak_bytes = max(peak_bytes, (await asyncio.to_thread(read_store_metrics))[1])
     result = {k: (v - before[k]) / arguments.duration_s for k, v in read_counters().items()}
     for task in tasks:
@@ -350,6 +352,7 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
         process.join()
     quantiles = statistics.quantiles([1000 * s for s in ledger.latencies_s], n=1000)
     result.update(p50_ms=quantiles[499], p99_ms=quantiles[989], p999_ms=quantiles[998])
+    result.update(p90_ms=quantiles[899], repair_s=repair_s)
     result["delta_count"] = result["delta_max_s"] = 0
     while delta_results.poll():
         result["delta_count"] += DELTA_READERS_PER_PROCESS

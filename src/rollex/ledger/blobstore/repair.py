@@ -75,6 +75,8 @@ class Repairer:
         peer_addresses: list[str],
         security: Security,
     ) -> None:
+        # Set from a request to a peer until no blob waits for one.
+        self.is_fetching = asyncio.Event()
         self._inventory = inventory
         self._maintenance = maintenance
         self._pacer = pacer
@@ -104,12 +106,15 @@ class Repairer:
             if digests := inventory.take_repairs(time.monotonic(), count):
                 missing, unreadable = await self._verify_local_copies(digests)
                 if missing:
+                    self.is_fetching.set()
                     await self._wait_for_capacity()
                     expected_bytes = len(missing) * self._expected_blob_bytes
                     self._pacer.record_request(expected_bytes)
+                    self._pacer.throttle.record_request(expected_bytes, time.monotonic())
                     tasks.create_task(self._repair_blobs(missing, unreadable, expected_bytes))
             elif not inventory.has_repairs(time.monotonic()):
                 self._pacer.record_idle()
+                self.is_fetching.clear()
                 is_current = inventory.is_current
                 await asyncio.sleep(CURRENT_CHECK_INTERVAL_S if is_current else CHECK_INTERVAL_S)
             await asyncio.sleep(0)
@@ -124,8 +129,10 @@ class Repairer:
         return [digest for digest in digests if digest not in verified], unreadable
 
     async def _wait_for_capacity(self) -> None:
-        while self._unwritten_bytes >= MAX_UNWRITTEN_BYTES or not self._pacer.can_request(
-            time.monotonic()
+        while (
+            self._unwritten_bytes >= MAX_UNWRITTEN_BYTES
+            or not self._pacer.can_request(time.monotonic())
+            or not self._pacer.throttle.can_request(time.monotonic())
         ):
             self._has_progressed.clear()
             with contextlib.suppress(TimeoutError):
@@ -138,6 +145,7 @@ class Repairer:
         source, blobs, absent_digests = await self._fetch_blobs(digests, expected_bytes)
         byte_count = self._record_sizes(blobs)
         self._pacer.record_reply(expected_bytes, byte_count, time.monotonic())
+        self._pacer.throttle.record_reply(expected_bytes, byte_count)
         self._unwritten_bytes += byte_count
         self._has_progressed.set()
         for peer in self._peers:

@@ -9,6 +9,8 @@ import math
 from collections import deque
 from enum import Enum, auto
 
+from rollex.ledger.blobstore.repair_throttle import RepairThrottle
+
 # The requested bytes are at most MIN_WINDOW_BYTES plus those that arrived during WINDOW_S.
 WINDOW_S = 0.5
 MIN_WINDOW_BYTES = 256 * 2**10
@@ -32,6 +34,8 @@ MAX_BURST_S = 0.1
 LOG_STALL_RANGE_S = (0.5, 10.0)
 # After such a pause, repair and the puts use this share of the rate that preceded it.
 STALLED_RATE_SHARE = 0.8
+# A measurement in which repair reaches this share of its throttle's limit is not the link's rate.
+THROTTLED_RATE_SHARE = 0.5
 
 
 class _Phase(Enum):
@@ -42,6 +46,7 @@ class _Phase(Enum):
 
 class RepairPacer:
     def __init__(self) -> None:
+        self.throttle = RepairThrottle()
         self._requested_bytes = 0
         # (Time of arrival, size) of the replies of the last WINDOW_S, and their total size.
         self._replies: deque[tuple[float, int]] = deque()
@@ -109,7 +114,8 @@ class RepairPacer:
         total_bytes = self._put_bytes + self._repair_bytes
         is_rising = total_bytes / duration_s > RISING_RATE_FACTOR * self._link_bytes_per_s
         self._link_bytes_per_s = total_bytes / duration_s
-        if self._put_bytes < MIN_PUT_SHARE * total_bytes:
+        throttled_bytes = THROTTLED_RATE_SHARE * self.throttle.max_bytes_per_s * duration_s
+        if self._put_bytes < MIN_PUT_SHARE * total_bytes or self._repair_bytes > throttled_bytes:
             self._phase = _Phase.UNPACED
         elif not is_rising:
             self._start_yielding(duration_s, now_s)

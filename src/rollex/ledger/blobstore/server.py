@@ -18,6 +18,7 @@ from prometheus_client import Counter, Gauge
 from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
 from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
+from rollex.ledger.blobstore.latency_probes import run_latency_probes
 from rollex.ledger.blobstore.maintenance import Maintenance, retry_disk_call
 from rollex.ledger.blobstore.public_flags import run_flag_comparisons
 from rollex.ledger.blobstore.repair import Repairer
@@ -169,6 +170,10 @@ class _Store:
                 for writer in self._list_writers():
                     tasks.create_task(writer.run_commits())
                 tasks.create_task(repairer.run_repairs())
+                throttle, addresses = self._pacer.throttle, options.store_addresses
+                tasks.create_task(
+                    run_latency_probes(throttle, repairer.is_fetching, addresses, options.security)
+                )
                 for peer in repairer.list_flag_connections():
                     tasks.create_task(
                         run_flag_comparisons(peer, self._inventory, self._directory, maintenance)
@@ -196,6 +201,8 @@ class _Store:
     def _handle_put(self, request: Request) -> None:
         self._pacer.record_put(len(request.body))
         blobs = decode_batch(request.body)
+        if blobs:
+            self._pacer.throttle.record_put(time.monotonic())
         is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
         if not self._inventory.is_registered:
             raise RefusedError(Reason.UNAVAILABLE, "the store has not registered with the ledger")

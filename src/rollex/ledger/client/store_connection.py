@@ -18,7 +18,7 @@ from typing import cast
 import msgspec
 
 from rollex.protocol.errors import RollexError, UnavailableError
-from rollex.storage.blob_batch import COUNT, Blob, decode_batch, decode_count
+from rollex.storage.blob_batch import COUNT, Blob, decode_batch, decode_count, encode_entries
 from rollex.storage.blob_ranges import BlobRange, encode_range_request
 from rollex.transport.client import RpcClient
 from rollex.transport.frames import Buffer
@@ -128,6 +128,12 @@ class StoreConnection:
             on_reply(UnavailableError(f"{self.address}: {detail}"))
         else:
             self._start_call(StoreMethod.PUT, parts, on_reply, is_obsolete)
+
+    async def measure_put_latency(self) -> float:
+        """Return the seconds that a put of no blobs takes. Raises as `fetch_blobs` does."""
+        started_at = time.monotonic()
+        await self._call_method(StoreMethod.PUT, encode_entries([]))
+        return time.monotonic() - started_at
 
     async def fetch_blobs(
         self, digests: Sequence[bytes], required_flags: int = 0
