@@ -9,6 +9,7 @@ from rollex.ledger.client import blobs, store_connection
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.store_connection import ReplyCallback, StoreConnection
 from rollex.protocol.blobs import Receipt
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.storage.blob_batch import COUNT, encode_batch
 from rollex.transport.client import LinkActivity
 from tests.simulation.world import World
@@ -36,6 +37,18 @@ async def test_put_that_is_cancelled_as_its_receipts_arrive_is_cancelled(
         with pytest.raises(asyncio.CancelledError):
             await put
     assert len(callbacks) == 3
+
+
+async def test_put_is_not_repeated_at_once_to_a_store_that_refuses_it(monkeypatch) -> None:
+    delays_s = []
+    refusal = RefusedError(Reason.UNAVAILABLE, "the store has not registered")
+    monkeypatch.setattr(StoreConnection, "start_put", lambda *arguments: arguments[2](refusal))
+    monkeypatch.setattr(blobs._Put, "_send_later", lambda *arguments: delays_s.append(arguments[1]))
+    with contextlib.closing(BlobClient(["127.0.0.1:1"] * 3, SECURITY)) as client:
+        put = asyncio.create_task(client.put_blobs([b"data"]))
+        await asyncio.sleep(0)
+        put.cancel()
+    assert delays_s == [blobs.MAX_RETRY_DELAY_S] * 3
 
 
 def count_store_reads(monkeypatch, latencies_s, *, round_count, concurrent_count):
