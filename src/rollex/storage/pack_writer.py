@@ -32,7 +32,7 @@ WRITE_RETRY_DELAY_S = 0.1
 COMMIT_BURST_COUNT = 20
 # A commit of several times this size shows a heavy load, and the next one waits as many intervals,
 # up to the limit. One of half of MAX_GROUP_BYTES does not, or the wait would bound the throughput.
-BYTES_PER_COMMIT_INTERVAL = 128 * 2**10
+BYTES_PER_COMMIT_INTERVAL = 64 * 2**10
 MAX_INTERVALS_PER_COMMIT = 3
 # The share of a pack that is written before the next one is prepared.
 PREPARATION_START_SHARE = 0.125

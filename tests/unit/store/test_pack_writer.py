@@ -209,7 +209,7 @@ async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None
 
 
 @pytest.mark.parametrize(
-    ("blob_bytes", "expected_wait_s"), [(0, 1), (2**18, 2), (2**20, 3), (2**21, 1)]
+    ("blob_bytes", "expected_wait_s"), [(0, 1), (2**17, 2), (2**20, 3), (2**21, 1)]
 )
 async def test_only_commits_beyond_the_burst_wait_for_the_interval(
     tmp_path: Path, blob_bytes: int, expected_wait_s: float
