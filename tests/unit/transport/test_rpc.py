@@ -25,6 +25,7 @@ from rollex.transport.server import (
     Handler,
     Request,
     RpcServer,
+    ServerConnection,
 )
 from tests.support.stores import listen_silently
 from tests.support.waiting import wait_until
@@ -265,3 +266,19 @@ def test_closed_server_drops_a_connection_that_was_in_its_tls_handshake(tmp_path
         await wait_until(lambda: not server.connections)
 
     run_coroutine(complete_handshake_after_close())
+
+
+async def test_partial_frame_is_reported_only_without_a_recent_answer(monkeypatch) -> None:
+    clock, kinds, write_frame = mock.Mock(), [], ServerConnection.write_frame
+
+    def record_kind(connection, kind, *arguments, **options):
+        kinds.append(kind)
+        write_frame(connection, kind, *arguments, **options)
+
+    monkeypatch.setattr("rollex.transport.server.time", clock)
+    monkeypatch.setattr(ServerConnection, "write_frame", record_kind)
+    async with connect_pair({1: echo_request}) as client:
+        for now_s, body_size, expected_count in ((0, 1, 0), (0.05, 10**6, 0), (1, 10**6, 1)):
+            clock.monotonic.return_value = now_s
+            await client.call(1, bytes(body_size))
+            assert kinds.count(FrameKind.PROGRESS) == expected_count
