@@ -90,6 +90,11 @@ def read_machine_counters() -> dict[str, Any]:
             for name, counters in psutil.net_io_counters(pernic=True).items()
         },
         "disk": disk._asdict() if disk else {},
+        # Unlike psutil's counters, these include discards and flushes.
+        "block_devices": {
+            path.parent.name: [int(field) for field in path.read_text().split()]
+            for path in Path("/sys/block").glob("[nsv]*/stat")
+        },
         "pressure_us": {
             path.name: int(path.read_text().split()[4].removeprefix("total="))
             for path in Path("/proc/pressure").glob("*")
