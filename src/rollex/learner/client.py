@@ -440,8 +440,9 @@ class LearnerClient(LoopOwner):
         if UNKNOWN_CHECKPOINTS in checkpoints:
             raise RefusedError(
                 Reason.NOT_FOUND,
-                "the ledger was restored without backup-checkpoints-INDEX.json, so later backups "
-                "may need any checkpoint; delete only those of list_released_checkpoints()",
+                "the ledger was restored without two nodes' backup-checkpoints-INDEX.json, so "
+                "later backups may need any checkpoint; delete only those of "
+                "list_released_checkpoints()",
             )
         return {
             checkpoint.location
