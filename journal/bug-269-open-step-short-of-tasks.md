@@ -10,8 +10,14 @@
 
 **Rejected.** Adding tasks in the first step, as the report suggested. Its duration is unknown, so every new run would start with a queue that ages.
 
-**Still open.** A tester of the fix stalled one worker that held 64 of the first step's leases, and that step took up to 92 s. Nothing tells such a worker from one with long samples before the first delivery.
+**A second find.** A tester of the fix stalled one worker that held 64 of the first step's leases, and that step took up to 92 s. On the state machine it took 308 s if all workers shared an account, at `max_lag = 4`.
+A lease within its account's share was reclaimed only if the limit was one batch, and before the first delivery no lease could be told to be late.
 
-**Cost.** Each cell may fill an overdue step alone, so up to one step's samples per cell can be surplus. At `max_lag = 0` they go stale.
+- Such a lease is now reclaimed in any first step that lacks samples, after eight times a lease's mean duration. A demand reclaims all that it sees, since each then waits up to 10 s for its offer.
+- From 3 s after the first lease until the first delivery, a session without a lease may open one group beyond the limit. Its sample gives that mean.
+
+With samples of 2 s, the step now takes 24 to 45 s instead of 308 s. The probe does not reclaim a lease, which would charge a worker whose samples are only long.
+
+**Cost.** Each cell may fill an overdue step alone, so up to one step's samples per cell can be surplus. At `max_lag = 0` they go stale. So may the probe's group.
 
 **Tests.** `tests/unit/exchange/test_open_step_progress.py`.

@@ -47,7 +47,6 @@ def test_held_lease_does_not_stall_a_first_step_without_spare_tasks():
     check_invariants(harness.state)
 
 
-@mark_known_issue("only a worker that has delivered may reclaim a lease that blocks a step")
 def test_stalled_worker_that_holds_every_task_does_not_stall_the_first_step():
     harness = Harness(min_batch_samples=16, max_batch_samples=16, max_lag=1)
     holder, honest = harness.add_volunteer(), harness.add_volunteer()
@@ -57,6 +56,37 @@ def test_stalled_worker_that_holds_every_task_does_not_stall_the_first_step():
         holder.request_grant(0)
         deliver_all_tasks(harness, honest)
     assert harness.state.batches.complete_sample_count >= 16
+
+
+@pytest.mark.parametrize("group_size", [1, 8])
+@pytest.mark.parametrize("max_lag", [0, 1, 4])
+@pytest.mark.parametrize("holder_account", ["own", "other"])
+def test_stalled_worker_of_any_account_does_not_stall_the_first_step(
+    holder_account, max_lag, group_size
+):
+    harness = Harness(
+        min_batch_samples=16, max_batch_samples=16, max_lag=max_lag, group_size=group_size
+    )
+    for account in ("own", "other"):
+        harness.import_account(account, 2)
+    holder = harness.add_volunteer(account=holder_account)
+    holder.request_grant(64)
+    honest = harness.add_volunteer(account="own")
+    for _ in range(20):
+        harness.advance_time(1)
+        holder.request_grant(64 if harness.state.scheduling.mean_sample_ms == 0 else 0)
+        deliver_all_tasks(harness, honest)
+    assert harness.state.batches.complete_sample_count >= 16
+    check_invariants(harness.state)
+
+
+def test_only_one_group_exceeds_the_limit_before_the_first_delivery():
+    harness = Harness(min_batch_samples=16, max_batch_samples=16, max_lag=1, group_size=4)
+    harness.add_volunteer().request_grant(64)
+    for _ in range(8):
+        harness.advance_time(3)
+        harness.add_volunteer().request_grant(64)
+    assert harness.state.scheduling.unfinished_task_count == 20
 
 
 @pytest.mark.parametrize("is_drawn", [False, True])

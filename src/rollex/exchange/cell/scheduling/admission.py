@@ -23,7 +23,7 @@ from rollex.protocol.messages import WaitReason
 _WAITING_SHARE_OF_BLOBS = 0.125
 
 
-def find_admission_block(state: CellState) -> WaitReason | None:
+def find_admission_block(state: CellState, *, has_task_limit: bool = True) -> WaitReason | None:
     """Return why no new group may be opened now, if there is a reason."""
     settings = state.settings
     # A cell that has only some of the root's problem weights could draw a problem of weight 0.
@@ -32,8 +32,10 @@ def find_admission_block(state: CellState) -> WaitReason | None:
     if is_intake_budget_spent(state):
         return WaitReason.SERVERS_BUSY
     # The limit is this cell's share of a step, and no other cell may be left to supply the rest.
-    if is_task_limit_reached(state) and not (
-        is_step_overdue(state) and _is_step_short_of_tasks(state)
+    if (
+        has_task_limit
+        and is_task_limit_reached(state)
+        and not (is_step_overdue(state) and _is_step_short_of_tasks(state))
     ):
         return WaitReason.LEARNER_BUSY
     if state.verification.is_behind:

@@ -10,6 +10,7 @@ from rollex.exchange.cell.scheduling.losses import list_retryable_tasks
 from rollex.exchange.cell.scheduling.placement import Pool, compute_pool_size
 from rollex.exchange.cell.scheduling.reservations import reserve_first_tokens
 from rollex.exchange.cell.scheduling.state import Group, Session
+from rollex.exchange.cell.scheduling.task_limit import can_open_probe_group
 from rollex.exchange.cell.scheduling.tasks import (
     can_run_group,
     has_sets_without_tools,
@@ -125,7 +126,9 @@ class Offer:
 
     def lease_new_tasks(self, count: int) -> int:
         state = self._state
-        while count and find_admission_block(state) is None:
+        while count and not find_admission_block(
+            state, has_task_limit=not can_open_probe_group(state, self._session)
+        ):
             group = self._open_group()
             # A slow machine leaves a long problem to others, until enough of them are waiting.
             is_pool_full = len(state.scheduling.open_group_ids) > _MAX_SKIPPED_GROUPS

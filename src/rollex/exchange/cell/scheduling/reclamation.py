@@ -10,7 +10,7 @@ from rollex.exchange.cell.retention.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling.leases import list_old_leases, lose_lease
 from rollex.exchange.cell.scheduling.shares import is_borrowing, restrict_borrower
 from rollex.exchange.cell.scheduling.state import LeaseLoss, Session
-from rollex.exchange.cell.scheduling.task_limit import compute_task_limit
+from rollex.exchange.cell.scheduling.task_limit import compute_task_limit, count_backlog
 from rollex.exchange.cell.scheduling.throttling import is_reliable
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.samples import Sample
@@ -38,13 +38,18 @@ def mark_late_leases(state: CellState, limit: int) -> bool:
 def reclaim_leases(
     state: CellState, session: Session, count: int, *, only_newcomers: bool = False
 ) -> int:
-    """Reopen up to `count` tasks for `session` that other accounts borrow; return how many."""
+    """Reopen up to `count` tasks for `session` that other accounts borrow; return how many.
+
+    Tasks that block the step may exceed `count`, since each waits for its offer after this.
+    """
     requester = state.workers[session.worker_id]
     late_ids, reclaimed_count = state.scheduling.late_lease_ids, 0
     if not late_ids:
         return 0
     needs_every_task = not only_newcomers and _needs_every_task(state)
     for sample in state.samples.find_all([*islice(late_ids, count + _MAX_SKIPPED_LEASES)]):
+        if reclaimed_count >= count and not _is_blocking_step(state, sample, requester):
+            break
         holder = state.workers[sample.worker_id]
         if is_borrowed := (
             holder.account != requester.account
@@ -59,8 +64,6 @@ def reclaim_leases(
         is_charged = not (is_borrowed and holder.acknowledged_count)
         lose_lease(state, sample, LeaseLoss.RECLAIMED, is_charged=is_charged)
         reclaimed_count += 1
-        if reclaimed_count == count:
-            break
     return reclaimed_count
 
 
@@ -83,7 +86,7 @@ def _needs_every_task(state: CellState) -> bool:
     if settings.max_lag == 0 or count_free_bytes(state) <= 0:
         return True
     # The limit is fixed until the first step under the current settings has ended.
-    return (
-        not state.scheduling.task_limit
-        and compute_task_limit(state) < settings.min_batch_samples + settings.group_size
+    return not state.scheduling.task_limit and (
+        compute_task_limit(state) < settings.min_batch_samples + settings.group_size
+        or sum(state.batches.step.lag_counts) + count_backlog(state) < settings.min_batch_samples
     )

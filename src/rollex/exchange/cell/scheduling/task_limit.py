@@ -35,6 +35,7 @@ _OVERDUE_STEP_FACTOR = 1.5
 # until a task's sample is verified.
 _WINDOW_SAMPLE_DURATIONS, _TASK_SAMPLE_DURATIONS = 3, 1.5
 _MIN_STEP_MS = 100
+_PROBE_DELAY_MS = 3000
 
 
 def compute_task_limit(state: CellState) -> float:
@@ -61,6 +62,19 @@ def is_task_limit_reached(state: CellState) -> bool:
     ):
         return True
     return task_count >= _add_missed_tasks(state, limit)
+
+
+def can_open_probe_group(state: CellState, session: Session) -> bool:
+    """Return whether `session` may exceed the limit by a group to deliver the cell's first sample.
+
+    Until then no lease can be told to be late, and stalled sessions may hold every task.
+    """
+    scheduling = state.scheduling
+    if scheduling.mean_sample_ms or session.leases or not scheduling.groups:
+        return False
+    age_ms = state.time_ms - next(iter(scheduling.groups.values())).opened_at_ms
+    max_count = compute_task_limit(state) + state.settings.group_size
+    return age_ms >= _PROBE_DELAY_MS and count_active_tasks(state) < max_count
 
 
 def is_held_by_long_audit(state: CellState, worker_id: int) -> bool:
