@@ -11,6 +11,8 @@ from collections import deque
 # A cell is slow while its calls take this much longer than the fastest cell's.
 _MAX_EXTRA_LATENCY_S = 0.25
 _MAX_COST_SHARE = 1 / 5
+# A cell that is slow only briefly may cost this much, and is never left out.
+_INITIAL_BALANCE_S = 4.0
 # Rates are averaged over this time, which also bounds a cell's credit.
 _WINDOW_S = 30.0
 
@@ -21,7 +23,7 @@ class _Account:
         self.latencies_s = deque([0.0, 0.0], maxlen=2)
         # Both decay. They are its claimed samples, and the time in which no call waited for it.
         self.sample_count = self.idle_s = 0.0
-        self.balance_s = 0.0
+        self.balance_s = _INITIAL_BALANCE_S
         # Concurrent calls are charged once.
         self.charged_until = -math.inf
 
@@ -66,6 +68,6 @@ class SlowCells:
         for account in self._accounts:
             account.sample_count *= decay
             account.idle_s = decay * account.idle_s + (1 - decay) * _WINDOW_S
-            if account.balance_s < 0:
-                account.balance_s = min(0.0, account.balance_s + _MAX_COST_SHARE * elapsed_s)
+            refill_s = min(_MAX_COST_SHARE * elapsed_s, _INITIAL_BALANCE_S - account.balance_s)
+            account.balance_s += max(0.0, refill_s)
         return now

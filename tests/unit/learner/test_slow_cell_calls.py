@@ -104,6 +104,11 @@ def test_slow_cell_is_not_left_out_if_no_other_supplies_samples():
     assert len(seals) >= 0.9 * 300 / (3 * 1.5)
 
 
+def test_cell_that_is_slow_briefly_is_in_every_batch():
+    seals = simulate_seals([lambda _: 0.01, lambda time_s: 0.5 if 5 < time_s < 8 else 0.01], 12)
+    assert all(1 in indexes for _, indexes in seals)
+
+
 def test_slow_cell_keeps_a_share_and_is_in_every_batch_once_it_is_fast():
     seals = simulate_seals([lambda _: 0.01, lambda time_s: 1.5 if time_s < 100 else 0.01], 160)
     assert any(1 in indexes for time_s, indexes in seals if 50 < time_s < 100)
