@@ -41,7 +41,7 @@ from rollex.protocol.payloads import Payload, encode_payload
 from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.run import SamplingParameters
 from rollex.protocol.samples import SampleState
-from tests.support.exchange import RECEIPTS, create_artifact, hash_text
+from tests.support.exchange import HOST, RECEIPTS, create_artifact, hash_text
 
 NETWORK_DELAY_S = 0.001
 # From a request's arrival at the leader until its applier has it.
@@ -178,7 +178,7 @@ class Cell(Recorder):
             function()
         self.send_operations()
         if self.time_ms % (3 * ROUND_MS) == 0:
-            self.run_verifier()
+            self.run_verifier(HOST)
         if self.time_ms % (2 * ROUND_MS) == 0:
             self.run_maintenance()
             self.exchange.blobs.take_changes()

@@ -127,7 +127,7 @@ class StepPlanner:
         # Otherwise the buffer's own claim has room for the expiring groups, or a later one has.
         is_buffer_full = buffer.sample_count >= (1 if max_count == free_count else max_count)
         needs_no_claim = is_burst and self._has_expiring_groups()
-        may_lack_expiring = buffer.unclaimed.expiring_count and not needs_no_claim
+        may_lack_expiring = not needs_no_claim if is_burst else buffer.unclaimed.expiring_count
         if self._is_final and is_buffer_full and may_lack_expiring:
             await self._claim_expiring_groups(max_count, free_count)
         if buffer.sample_count > free_count:
@@ -209,9 +209,8 @@ class StepPlanner:
 
     def _has_expiring_groups(self) -> bool:
         """Return whether the buffer has all but the latest arrivals."""
-        drained_at = self._expiring_drained_at or -math.inf
-        is_recent = time.monotonic() - drained_at < _MAX_EXPIRING_CLAIM_AGE_S
-        return is_recent or not self._buffer.unclaimed.expiring_count
+        drained_at = self._expiring_drained_at
+        return drained_at is not None and time.monotonic() - drained_at < _MAX_EXPIRING_CLAIM_AGE_S
 
     def _choose_scope(self) -> ClaimScope:
         """Return what to claim if the buffer lacks a whole batch."""

@@ -148,7 +148,9 @@ def _iterate_candidate_groups(state: CellState, scope: ClaimScope) -> Iterator[t
     if scope is ClaimScope.EXPIRING_NEXT:
         version = state.version + 1 - state.settings.max_lag
         for group in iterate_waiting_groups(state):
-            if any(each.version <= version for each in state.samples.find_all(group.verified_ids)):
+            if any(
+                each.has_version(version) for each in state.samples.find_all(group.verified_ids)
+            ):
                 yield group, False
         return
     # With max_lag 0 every sample is in its last fresh step, so that says nothing about order.
