@@ -179,9 +179,8 @@ def run_replica_process(config: Config) -> None:
                 tasks.create_task(run_reconciler(clients.ledger, cell.ledger, index, urls))
 
     async def serve(clients: Clients) -> None:
-        cell = clients.cells[config.cell_index]
         index = config.cell_index
-        barrier = RootBarrier(clients.ledger, cell.ledger, index) if index > 0 else None
+        barrier = RootBarrier(clients.ledger, index) if index > 0 else None
         await run_replica(
             options, leader_task=partial(run_leader_tasks, clients), root_barrier=barrier
         )

@@ -26,6 +26,9 @@ class Leader:
         """Whether `commit_index` covers everything that earlier leaders committed."""
         return self._state.commit_index >= self._first_index
 
+    def has_applied_earlier_terms(self, applied_index: int) -> bool:
+        return applied_index >= self._first_index
+
     @property
     def can_propose(self) -> bool:
         state = self._state

@@ -22,7 +22,7 @@ class RemoteCell(Ledger):
         self.links = [MemoryLedger() for _ in NODE_INDEXES]
         for link in self.links:
             link.exchange = self.root.exchange
-        self.root_barriers = [RootBarrier(link, self.client, 1) for link in self.links]
+        self.root_barriers = [RootBarrier(link, 1) for link in self.links]
 
     async def _lead(self, index):
         await run_reconciler(self.links[index], self.client, 1, ["https://1"])

@@ -13,6 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rollex.consensus.log import Entry
+from rollex.exchange.cell.updates import get_run_position
 from rollex.exchange.checksums import compute_state_checksum
 from rollex.exchange.machine import Exchange
 from rollex.ledger.blob_feed import BlobFeed, FeedRequest
@@ -26,7 +27,7 @@ from rollex.protocol.envelopes import (
     decode_log_entry,
 )
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import Query, decode_query
+from rollex.protocol.queries import Query, RunPosition, decode_query
 
 # The replicas compare their states at the log indexes that are multiples of this.
 CHECKSUM_INTERVAL = 256
@@ -87,6 +88,9 @@ class Report(Struct, array_like=True):
     # Measured by the host.
     duration_s: float = 0.0
     is_at_barrier: bool = False
+    # What `GetRunPosition` reads, as of the end of the job.
+    run_position: RunPosition | None = None
+    abandoned_cell_indexes: list[int] = []
 
 
 class Applier:
@@ -120,6 +124,8 @@ class Applier:
             apply_time_s,
             checksums,
             is_at_barrier=self.exchange.is_at_barrier,
+            run_position=get_run_position(self.exchange.state.cell),
+            abandoned_cell_indexes=list(self.exchange.state.root.abandoned_cell_indexes),
         )
 
     def _apply_entries(self, job: Job) -> tuple[list[Result | None], float, Checksums]:

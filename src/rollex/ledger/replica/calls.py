@@ -6,6 +6,7 @@ from typing import Protocol
 from rollex.protocol.commands import Intake
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.operations import RevealBundle
+from rollex.protocol.queries import GetRunPosition
 
 
 class Responder(Protocol):
@@ -25,6 +26,12 @@ class Call:
     # Whether to run it after `wait_ms` even if it is not ready.
     is_final: bool
     reveal_count: int
+    # Set for a cell's read of the root's position: the index of that cell.
+    reading_cell_index: int | None = None
+
+
+def find_reading_cell(message: object) -> int | None:
+    return message.cell_index if isinstance(message, GetRunPosition) else None
 
 
 def count_reveals(message: object) -> int:

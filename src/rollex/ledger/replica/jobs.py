@@ -12,6 +12,7 @@ from rollex.ledger.replica.applier import Job, Report, Watch
 from rollex.ledger.replica.calls import Call, Responder
 from rollex.protocol.envelopes import Result
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import RunPosition
 
 QUERIES_PER_JOB = 8
 MAX_UNREPORTED_QUERIES = 64
@@ -39,6 +40,9 @@ class JobQueue:
     def __init__(self, state: State) -> None:
         self.applied_index = 0
         self.apply_time_s = 0.0
+        # Of the state at `applied_index`.
+        self.run_position: RunPosition | None = None
+        self.abandoned_cell_indexes: list[int] = []
         # The index that the state has after the jobs that were taken so far.
         self.sent_index = 0
         self._state = state
@@ -141,6 +145,8 @@ class JobQueue:
         self._progress_at_ms = now_ms
         self.applied_index = pending.job.previous_index
         self.apply_time_s += report.apply_time_s
+        self.run_position = report.run_position
+        self.abandoned_cell_indexes = report.abandoned_cell_indexes
         if pending.time_ms is not None:
             self._state.applied_time_ms = pending.time_ms
         self._unreported_query_count -= len(pending.job.queries)

@@ -2,9 +2,11 @@
 
 from collections import deque
 
+import msgspec
+
 from rollex.consensus.leader import Leader
 from rollex.consensus.state import State
-from rollex.ledger.client.replica_protocol import NOT_LEADER, NOT_READY, OVERLOADED
+from rollex.ledger.client.replica_protocol import DONE, NOT_LEADER, NOT_READY, OVERLOADED
 from rollex.ledger.replica.calls import Call
 from rollex.ledger.replica.jobs import JobQueue
 
@@ -71,7 +73,11 @@ class LeaderRequests:
 
     def release_reads(self) -> None:
         while self._reads and self._reads[0][0] <= self.leader.confirmed_read_round:
-            self._jobs.add_query(self._reads.popleft()[1])
+            call = self._reads.popleft()[1]
+            if self._can_answer_position(call):
+                call.responder.reply(DONE, msgspec.msgpack.encode(self._jobs.run_position))
+            else:
+                self._jobs.add_query(call)
 
     def redirect_calls(self) -> None:
         """Send every client to the next leader."""
@@ -82,6 +88,18 @@ class LeaderRequests:
             *self.proposed_calls.values(),
         ):
             call.responder.reply(NOT_LEADER)
+
+    def _can_answer_position(self, call: Call) -> bool:
+        """Whether `call` reads the run's position, and need not wait behind the applier's jobs.
+
+        An entry of this term shows to no client before its report. So the last report is as new as
+        any answer that a client has had, once it covers the earlier terms.
+        """
+        return (
+            call.reading_cell_index is not None
+            and call.reading_cell_index not in self._jobs.abandoned_cell_indexes
+            and self.leader.has_applied_earlier_terms(self._jobs.applied_index)
+        )
 
     def _end_long_poll(self, watch_id: int) -> Call:
         self._jobs.end_watch(watch_id)

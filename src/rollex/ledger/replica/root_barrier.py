@@ -44,11 +44,11 @@ def needs_root_barrier(call: Call, message: object) -> bool:
 class RootBarrier:
     """Followers run it too, which shows whether they could take over from a leader."""
 
-    def __init__(self, root: LedgerClient, cell: LedgerClient, cell_index: int) -> None:
+    def __init__(self, root: LedgerClient, cell_index: int) -> None:
         self._root_query = GetRunPosition(None, cell_index)
         self._root = root
-        self._cell = cell
         self._cell_position: RunPosition | None = None
+        self._has_new_position = asyncio.Event()
         self._calls: deque[_WaitingCall] = deque()
         self._has_calls = asyncio.Event()
         self._started_read_count = 0
@@ -66,6 +66,12 @@ class RootBarrier:
         deadline = time.monotonic() + _MAX_DELAY_S
         self._calls.append(_WaitingCall(call, self._started_read_count, deadline))
         self._has_calls.set()
+
+    def record_cell_position(self, position: RunPosition | None) -> None:
+        """Take the position of this node's applied state, which precedes every later proposal."""
+        if position != self._cell_position:
+            self._cell_position = position
+            self._has_new_position.set()
 
     def expire_calls(self) -> None:
         while self._calls and self._calls[0].deadline <= time.monotonic():
@@ -103,12 +109,15 @@ class RootBarrier:
         """Return whether the reconciler has brought the cell to the root's current position."""
         try:
             required = await self._root.query(self._root_query)
-            self._answered_at = time.monotonic()
-            if self._cell_position is None or self._cell_position != required:
-                self._cell_position = await self._cell.query(
-                    GetRunPosition(required), wait_s=_IDLE_INTERVAL_S
-                )
         except RefusedError:
             # The reconciler gets the same refusal, and logs it.
             return False
-        return self._cell_position.has_reached(required)
+        self._answered_at = time.monotonic()
+        try:
+            while not (self._cell_position and self._cell_position.has_reached(required)):
+                self._has_new_position.clear()
+                remaining_s = self._answered_at + _IDLE_INTERVAL_S - time.monotonic()
+                await asyncio.wait_for(self._has_new_position.wait(), remaining_s)
+        except TimeoutError:
+            return False
+        return True

@@ -36,7 +36,7 @@ from rollex.ledger.client.replica_protocol import (
 from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
-from rollex.ledger.replica.calls import Call, Responder, count_reveals
+from rollex.ledger.replica.calls import Call, Responder, count_reveals, find_reading_cell
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.directories import NodeDirectories
 from rollex.ledger.replica.divergence import DivergenceError
@@ -324,6 +324,7 @@ class _Replica:
             responder = RoleViewResponder(request, role, load_signer)
         wait_ms, is_final = min(wait_ms, MAX_WAIT_MS), bool(flags & FINAL_FLAG)
         call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
+        call.reading_cell_index = find_reading_cell(message)
         if self._root_barrier and self._node.leader and needs_root_barrier(call, message):
             self._root_barrier.add_call(call)
         else:
@@ -438,6 +439,8 @@ class _Replica:
         while True:
             report = await self._applier.receive_report()
             job = self._core.handle_report(report)
+            if self._root_barrier is not None:
+                self._root_barrier.record_cell_position(report.run_position)
             timer = metrics.FORK_SECONDS if job.takes_snapshot else metrics.APPLY_SECONDS
             timer.observe(report.duration_s)
             self._has_work.set()
