@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from rollex.exchange.cell import bans, updates
+from rollex.exchange.cell import bans
 from rollex.exchange.cell.batches import claims
 from rollex.exchange.cell.retention import archive
 from rollex.exchange.cell.verification import assignments
@@ -46,9 +46,6 @@ _CONDITIONS: dict[type, Callable[[State, Any], bool]] = {
         query.epoch != state.cell.epoch or claims.has_ready_samples(state.cell, query)
     ),
     queries.GetRun: _has_other_revision,
-    queries.GetRunPosition: lambda state, query: (
-        query.required is None or updates.get_run_position(state.cell).has_reached(query.required)
-    ),
     queries.ListMoves: lambda state, query: len(state.root.moves) != query.known_count,
     queries.GetCellUpdate: lambda state, query: cells.has_cell_update(state.root, query),
     queries.ListCurrentCells: _are_cells_current,

@@ -92,11 +92,10 @@ class RunPosition(Struct, array_like=True):
 
 
 class GetRunPosition(Query[RunPosition]):
-    """A long poll waits until the cell has reached `required`."""
+    """A leader answers it from its applier's last report, if that covers the earlier terms."""
 
     result_type = RunPosition
 
-    required: RunPosition | None = None
     # The cell that asks the root.
     cell_index: int = 0
 

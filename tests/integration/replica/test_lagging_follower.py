@@ -51,6 +51,7 @@ async def test_paused_applier_neither_stops_commits_nor_grows_its_log(
     applier = find_applier(paused_index)
     applier.suspend()
     await ledger.write_invites(100)
+    await ledger.wait_for_status(paused_index, lambda status: status.waiting_reason is not None)
     await ledger.stop(leader_index)
     # Each entry counts as over 200 bytes.
     for _ in range(3 * MAX_UNAPPLIED_BYTES // 200 // 100):

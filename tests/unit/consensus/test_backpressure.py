@@ -104,3 +104,15 @@ def test_follower_that_withholds_its_fsyncs_still_answers_its_leader():
     assert not deliver_message(core, Append(1, 1, Position(0, 0), entries, 1, 0))
     ((_, reply),) = core.node.take_messages()
     assert (reply.match_index, reply.durable_index) == (1, 0)
+
+
+def test_follower_keeps_its_waiting_reason_until_it_has_caught_up():
+    core = create_follower()
+    entries = [Entry(1, time_ms, b"") for time_ms in (0, 55_000, 60_000)]
+    deliver_message(core, Append(1, 1, Position(0, 0), entries, 3, 0))
+    reasons = []
+    for applied_time_ms in 0, 55_000, 60_000, 55_000:
+        core.node.state.applied_time_ms = applied_time_ms
+        core.run_timers()
+        reasons.append(describe_waiting_reason(core, None))
+    assert ["behind its log" in reason for reason in reasons] == [True, True, False, False]

@@ -96,3 +96,25 @@ def test_tick_carries_the_delays_of_the_leader_and_of_the_more_current_follower(
     for job in jobs:
         core.handle_report(Report([b""] * len(job.entries), None, True, [], False, 0, {}))
     assert commit_tick(8200).apply_delay_ms == 0
+
+
+@pytest.mark.parametrize(("is_urgent", "max_delay_ms"), [(False, 25), (True, 0)])
+def test_busy_leader_delays_the_next_batch_unless_a_command_is_urgent(is_urgent, max_delay_ms):
+    core = create_leader()
+    for _ in range(100):
+        core.handle_call(create_call(b"first"))
+    core.advance_time(200)
+    call = create_call(b"second")
+    call.is_urgent = is_urgent
+    core.handle_call(call)
+    assert max(0, core.batch_delay_ms) == max_delay_ms
+    core.advance_time(200 + max_delay_ms)
+    assert b"second" in list_commands(core)
+
+
+def test_lone_client_waits_for_no_batch():
+    core = create_leader()
+    for count in range(1, 6):
+        core.handle_call(create_call(b"command"))
+        core.advance_time(200)
+        assert list_commands(core).count(b"command") == count

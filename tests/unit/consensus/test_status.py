@@ -11,6 +11,7 @@ from rollex.ledger.blob_feed import BlobFeed, FeedRequest, FeedUpdate
 from rollex.ledger.client.replica_protocol import STORE_BEHIND_REASON
 from rollex.ledger.replica.applier import Applier
 from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.jobs import FOLLOWER_JOB_INTERVAL_MS
 from rollex.ledger.replica.status import describe_waiting_reason
 
 
@@ -22,6 +23,7 @@ def test_node_is_not_reported_as_repaired_while_its_store_lacks_kept_blobs() -> 
     def poll_feed(request):
         responder = Mock()
         core.handle_feed_request(request, responder)
+        core.node.state.now_ms += FOLLOWER_JOB_INTERVAL_MS
         for job in core.take_jobs():
             core.handle_report(applier.run_job(job))
         return msgspec.msgpack.decode(responder.reply.call_args.args[0], type=FeedUpdate)
@@ -50,6 +52,7 @@ def test_feed_has_the_time_of_committed_entries_that_are_not_applied() -> None:
     state.commit_index = 1
 
     core.handle_feed_request(FeedRequest(0, None, 0), responder)
+    state.now_ms += FOLLOWER_JOB_INTERVAL_MS
     [job] = core.take_jobs()
     job.entries = []
     report = Applier(BlobFeed(0, 0), read_clock=lambda: 0.0).run_job(job)

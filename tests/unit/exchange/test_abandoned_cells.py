@@ -36,7 +36,7 @@ def test_abandoned_cell_can_neither_follow_nor_acknowledge_nor_be_committed():
     # The learner is not fenced.
     cells.publish()
     cells.apply(commands.EndRun(cells.state.run_id, None))
-    for query in (GetCellUpdate(1), GetRunPosition(None, 1)):
+    for query in (GetCellUpdate(1), GetRunPosition(1)):
         with pytest.raises(RefusedError, match="abandoned"):
             cells.exchange.query(query)
 

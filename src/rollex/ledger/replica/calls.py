@@ -28,6 +28,8 @@ class Call:
     reveal_count: int
     # Set for a cell's read of the root's position: the index of that cell.
     reading_cell_index: int | None = None
+    # Whether it ends a busy leader's wait for more calls to share a batch or a job with.
+    is_urgent: bool = False
 
 
 def find_reading_cell(message: object) -> int | None:

@@ -18,6 +18,8 @@ QUERIES_PER_JOB = 8
 MAX_UNREPORTED_QUERIES = 64
 # Nobody waits for a follower's results, so it saves CPU time by sending fewer jobs.
 FOLLOWER_JOB_INTERVAL_MS = 100
+# On a leader, long polls and the store's feed wait this long after a job for another to join.
+LEADER_JOB_INTERVAL_MS = 25
 # After loading a snapshot, a follower's applier serves its store's feed before it loads the next:
 # for as long as the load took, up to this.
 MAX_RESTORE_PAUSE_MS = 10_000
@@ -32,6 +34,7 @@ class _PendingJob:
     # One per entry, and then one per query.
     responders: list[Responder | None] = field(default_factory=list)
     feed_responder: Responder | None = None
+    is_urgent: bool = False
 
 
 class JobQueue:
@@ -98,7 +101,9 @@ class JobQueue:
 
     def add_watch(self, call: Call) -> int:
         watch = Watch(next(self._watch_ids), call.is_query, call.encoded_message)
-        self._get_next().job.new_watches.append(watch)
+        pending = self._get_next()
+        pending.job.new_watches.append(watch)
+        pending.is_urgent |= call.is_urgent
         return watch.watch_id
 
     def end_watch(self, watch_id: int) -> None:
@@ -122,10 +127,13 @@ class JobQueue:
         if state.commit_index > (times_ms[-1][0] if times_ms else self.applied_index):
             times_ms.append((state.commit_index, state.now_ms))
         self._add_snapshot(may_pause=calls is None)
+        interval_ms = FOLLOWER_JOB_INTERVAL_MS if calls is None else LEADER_JOB_INTERVAL_MS
+        is_due = state.now_ms - self._sent_at_ms >= interval_ms
         while True:
-            self._add_entries(calls)
+            self._add_entries(calls, is_due=is_due)
             self._add_queries()
-            if self._next is None:
+            pending = self._next
+            if pending is None or not (is_due or pending.responders or pending.is_urgent):
                 return jobs
             jobs.append(self._send_next())
 
@@ -178,23 +186,19 @@ class JobQueue:
                 return
             pending = self._get_next()
             pending.job.snapshot_chunks, pending.time_ms = chunks, snapshot.time_ms
+            pending.is_urgent = True
             self.sent_index = self._restored_index = snapshot.index
         self._next_snapshot = None
 
-    def _add_entries(self, calls: dict[int, Call] | None) -> None:
+    def _add_entries(self, calls: dict[int, Call] | None, *, is_due: bool) -> None:
         state, log, index = self._state, self._state.log, self.sent_index
         # The state is below `base_index` from the arrival of a snapshot until `_add_snapshot`.
         if not log.base_index <= index < state.commit_index:
             return
         if self._unreported_bytes >= state.config.max_unreported_bytes:
             return
-        is_due = (
-            calls is not None
-            or self._next is not None
-            or state.now_ms - self._sent_at_ms >= FOLLOWER_JOB_INTERVAL_MS
-            or log.count_bytes(index, state.commit_index) >= state.config.job_bytes
-        )
-        if not is_due:
+        is_full = log.count_bytes(index, state.commit_index) >= state.config.job_bytes
+        if calls is None and not (is_due or is_full):
             return
         pending = self._get_next()
         pending.job.needs_results = calls is not None

@@ -30,6 +30,7 @@ class LeaderRequests:
         self._long_polls: dict[int, tuple[Call, int]] = {}
         self._commands: deque[Call] = deque()
         self.queued_bytes = 0
+        self.has_urgent_command = False
         # By log index. The entry is that call's command, because a leader never replaces entries.
         self.proposed_calls: dict[int, Call] = {}
         self._reads: deque[tuple[int, Call]] = deque()
@@ -63,6 +64,7 @@ class LeaderRequests:
             calls.append(call := self._commands.popleft())
             self.queued_bytes -= len(call.encoded_message)
             self.proposed_calls[self.leader.propose(call.encoded_message)] = call
+        self.has_urgent_command &= bool(self._commands)
         return calls
 
     def defer_commands(self) -> None:
@@ -114,3 +116,4 @@ class LeaderRequests:
         else:
             self.queued_bytes += len(call.encoded_message)
             self._commands.append(call)
+            self.has_urgent_command |= call.is_urgent

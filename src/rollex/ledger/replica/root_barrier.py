@@ -23,7 +23,7 @@ from rollex.protocol.queries import (
 )
 
 # Bound the queries that one node sends to the root, with and without waiting calls.
-_MIN_INTERVAL_S = 0.01
+_MIN_INTERVAL_S = 0.02
 _IDLE_INTERVAL_S = 0.5
 # Longer than the idle interval and an election in cell 0.
 _SILENCE_TIMEOUT_S = 1.5
@@ -45,7 +45,7 @@ class RootBarrier:
     """Followers run it too, which shows whether they could take over from a leader."""
 
     def __init__(self, root: LedgerClient, cell_index: int) -> None:
-        self._root_query = GetRunPosition(None, cell_index)
+        self._root_query = GetRunPosition(cell_index)
         self._root = root
         self._cell_position: RunPosition | None = None
         self._has_new_position = asyncio.Event()

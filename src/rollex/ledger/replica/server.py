@@ -37,7 +37,7 @@ from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
 from rollex.ledger.replica.calls import Call, Responder, count_reveals, find_reading_cell
-from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.core import FULL_BATCH_BYTES, ReplicaCore
 from rollex.ledger.replica.directories import NodeDirectories
 from rollex.ledger.replica.divergence import DivergenceError
 from rollex.ledger.replica.peers import Peers
@@ -77,6 +77,7 @@ from rollex.transport.server import Handler, Request, RpcServer, ServerConnectio
 
 NODE_COUNT = 3
 TIMER_INTERVAL_S = 0.02
+FOLLOWER_TIMER_INTERVAL_S = 0.05
 TIMERS_PER_STATUS = 5
 COMPARISON_INTERVAL_S = 0.5
 UNUSED_CELL_CHECK_INTERVAL_S = 0.5
@@ -220,8 +221,9 @@ class _Replica:
         self._node = self._core.node
         self._applier = applier
         self._storage = storage
-        self._has_work = asyncio.Event()
-        self._persistence = Persistence(self._core, storage, self._has_work.set)
+        self._loop = asyncio.get_running_loop()
+        self._are_effects_scheduled = False
+        self._persistence = Persistence(self._core, storage, self._schedule_effects)
         self._peers = Peers(
             config, options.replica_addresses, options.security, self._node.report_disconnect
         )
@@ -237,7 +239,7 @@ class _Replica:
         self._create_leader_coroutine = leader_task
         self._leader_task: tuple[Leader, asyncio.Task[None]] | None = None
         self._batch_timer: asyncio.TimerHandle | None = None
-        self._failure: Exception | None = None
+        self._failure: asyncio.Future[None] = self._loop.create_future()
         self._logged_condition = ""
         self._request_times: dict[Role, float] = {}
 
@@ -277,7 +279,7 @@ class _Replica:
                 self._tasks.create_task(self._snapshots.run())
                 self._tasks.create_task(self._receive_reports())
                 self._tasks.create_task(self._run_timers())
-                self._tasks.create_task(self._run_effects())
+                self._tasks.create_task(self._wait_for_failure())
                 self._tasks.create_task(self._compare_checksums())
                 self._tasks.create_task(self._compare_client_links())
                 self._tasks.create_task(self._directories.run_checks(self._node))
@@ -325,7 +327,11 @@ class _Replica:
         wait_ms, is_final = min(wait_ms, MAX_WAIT_MS), bool(flags & FINAL_FLAG)
         call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
         call.reading_cell_index = find_reading_cell(message)
+        # A step waits for the learner's calls, and a large command has no fixed cost to share.
+        call.is_urgent = role is Role.LEARNER or len(body) >= FULL_BATCH_BYTES
         if self._root_barrier and self._node.leader and needs_root_barrier(call, message):
+            # The calls that share a read of the root are a batch already.
+            call.is_urgent = True
             self._root_barrier.add_call(call)
         else:
             self._admit_call(call)
@@ -339,7 +345,9 @@ class _Replica:
 
     def _admit_call(self, call: Call) -> None:
         self._core.handle_call(call)
-        self._has_work.set()
+        needs_effects = call.is_query or call.is_urgent or call.wait_ms > 0
+        if needs_effects or self._batch_timer is None or self._core.batch_delay_ms <= 0:
+            self._schedule_effects()
 
     def _handle_peer_message(self, request: Request) -> None:
         message = self._peers.receive_message(request)
@@ -348,8 +356,8 @@ class _Replica:
             self._node.receive(message)
         except Exception as error:
             # The server would only close the connection, and the node's state is now unknown.
-            self._failure = error
-        self._has_work.set()
+            self._record_failure(error)
+        self._schedule_effects()
 
     def _handle_progress(self, connection: ServerConnection) -> None:
         if (peer_index := self._peers.find_sender(connection)) is not None:
@@ -380,12 +388,12 @@ class _Replica:
 
     def _handle_barrier(self, request: Request, *, is_set: bool) -> None:
         self._core.propose_barrier(is_set=is_set)
-        self._has_work.set()
+        self._schedule_effects()
         self._handle_get_status(request)
 
     def _handle_feed(self, request: Request) -> None:
         self._core.handle_feed_request(_feed_decoder.decode(request.body), request)
-        self._has_work.set()
+        self._schedule_effects()
 
     def _handle_get_checksums(self, request: Request) -> None:
         checksums = self._core.comparison.own_checksums
@@ -443,17 +451,30 @@ class _Replica:
                 self._root_barrier.record_cell_position(report.run_position)
             timer = metrics.FORK_SECONDS if job.takes_snapshot else metrics.APPLY_SECONDS
             timer.observe(report.duration_s)
-            self._has_work.set()
+            self._schedule_effects()
 
-    async def _run_effects(self) -> None:
-        while True:
-            await self._has_work.wait()
-            self._has_work.clear()
-            self._start_effects()
+    async def _wait_for_failure(self) -> None:
+        await self._failure
+
+    def _record_failure(self, error: Exception) -> None:
+        if not self._failure.done():
+            self._failure.set_exception(error)
+
+    def _schedule_effects(self) -> None:
+        if not self._are_effects_scheduled:
+            self._are_effects_scheduled = True
+            self._loop.call_soon(self._run_effects)
+
+    def _run_effects(self) -> None:
+        self._are_effects_scheduled = False
+        # The future is cancelled when the replica stops.
+        if not self._failure.done():
+            try:
+                self._start_effects()
+            except Exception as error:
+                self._record_failure(error)
 
     def _start_effects(self) -> None:
-        if self._failure is not None:
-            raise self._failure
         if transfer := self._core.advance_time(_get_time_ms()):
             _logger.warning(
                 "transferring leadership to node %d: %s", transfer.successor_index, transfer.reason
@@ -466,9 +487,9 @@ class _Replica:
             self._applier.send_job(job)
         if self._batch_timer is not None:
             self._batch_timer.cancel()
+            self._batch_timer = None
         if (delay_ms := self._core.batch_delay_ms) > 0:
-            loop = asyncio.get_running_loop()
-            self._batch_timer = loop.call_later(delay_ms / 1000, self._has_work.set)
+            self._batch_timer = self._loop.call_later(delay_ms / 1000, self._schedule_effects)
 
     async def _run_timers(self) -> None:
         for count in itertools.count():
@@ -478,8 +499,9 @@ class _Replica:
             self._update_leader_task()
             if count % TIMERS_PER_STATUS == 0:
                 self._publish_status()
-            self._has_work.set()
-            await asyncio.sleep(TIMER_INTERVAL_S)
+            self._schedule_effects()
+            is_following = self._node.follower is not None
+            await asyncio.sleep(FOLLOWER_TIMER_INTERVAL_S if is_following else TIMER_INTERVAL_S)
 
     def _run_barrier_timers(self) -> None:
         if self._root_barrier is not None:

@@ -39,7 +39,10 @@ RETRY_INTERVAL_S = 2.0
 # the pause since the previous one makes it cheap.
 EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
 MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
-MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
+# Of the time that the child runs. Page faults in the applier cost twice as much again.
+MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.02
+# While a peer is down or lags: it will have to apply the log after the snapshot.
+MAX_NEEDED_SNAPSHOT_TIME_SHARE = 0.05
 # The size of a snapshot and the log after it, from which the state counts as large.
 LARGE_STATE_BYTES = 16 * 2**20
 # From this lag a follower skips entries, and a leader expects no snapshot from it.
@@ -83,7 +86,7 @@ class Snapshots:
         self._executor = executor
         self._min_interval_bytes = min_interval_bytes
         self._corrupt_snapshot: Snapshot | None = None
-        self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
+        self._stored_at, self._duration_s = time.monotonic(), 0.0
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
         self._next_skip_at = 0.0
 
@@ -142,7 +145,7 @@ class Snapshots:
         due_bytes = limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
         is_sending = leader is not None and leader.is_sending_snapshot
         is_catching_up = core.jobs.backlog_bytes > EARLY_SNAPSHOT_LOG_BYTES
-        if time.monotonic() >= self._early_snapshot_at and not (is_sending or is_catching_up):
+        if not (is_sending or is_catching_up) and self._is_early_snapshot_cheap():
             due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
         if not core.is_snapshot_due(due_bytes):
             return
@@ -159,6 +162,15 @@ class Snapshots:
             await self._fork_snapshot()
         else:
             await asyncio.sleep(max(_COPY_RETRY_INTERVAL_S, time.monotonic() - started_at))
+
+    def _is_early_snapshot_cheap(self) -> bool:
+        pause_s, leader = time.monotonic() - self._stored_at, self._core.node.leader
+        if pause_s < MIN_EARLY_SNAPSHOT_PAUSE_S:
+            return False
+        is_peer_down = self._peers.list_connected_indexes() != self._state.config.peer_indexes
+        is_needed = is_peer_down or (leader is not None and _lacks_snapshot_source(leader))
+        max_share = MAX_NEEDED_SNAPSHOT_TIME_SHARE if is_needed else MAX_EARLY_SNAPSHOT_TIME_SHARE
+        return self._duration_s <= max_share * pause_s
 
     async def _fork_snapshot(self) -> None:
         started_at = time.monotonic()
@@ -239,9 +251,8 @@ class Snapshots:
         chunk_count = await asyncio.get_running_loop().run_in_executor(
             self._executor, self._files.write_snapshot, snapshot.index, chunks
         )
-        now = time.monotonic()
-        pause_s = (now - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
-        self._early_snapshot_at = now + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
+        self._stored_at = time.monotonic()
+        self._duration_s = self._stored_at - started_at
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:

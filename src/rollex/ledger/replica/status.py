@@ -18,8 +18,6 @@ from rollex.ledger.client.replica_protocol import (
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.errors import RefusedError
 
-MAX_APPLY_LAG_MS = 10_000
-
 _STORE_REASON = "its blob store is verifying and fetching the payloads that may still be trained on"
 
 
@@ -58,7 +56,7 @@ def describe_waiting_reason(
         return RESUMED_ROLLBACK_REASON
     if core.is_applier_stalled:
         return "its state machine does not answer; it may be loading a snapshot"
-    if node.state.apply_lag_ms > MAX_APPLY_LAG_MS:
+    if core.is_applier_behind:
         return "its state machine is over 10 s behind its log; if that lasts, check its CPU"
     if node.leader_index is None:
         return "no leader; an election needs one more node that has recovered"
