@@ -277,6 +277,7 @@ class _Replica:
             async with asyncio.TaskGroup() as self._tasks:
                 self._tasks.create_task(self._persistence.run_writes())
                 self._tasks.create_task(self._snapshots.run())
+                self._tasks.create_task(self._snapshots.watch_peers())
                 self._tasks.create_task(self._receive_reports())
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._wait_for_failure())

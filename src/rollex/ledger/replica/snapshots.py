@@ -9,6 +9,7 @@ log and its store's garbage, while it goes on confirming entries.
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import Iterable
 from concurrent import futures
@@ -35,14 +36,16 @@ from rollex.transport.server import Request
 
 POLL_INTERVAL_S = 0.1
 RETRY_INTERVAL_S = 2.0
-# A restart applies the log again, at about 10 MB/s. So a snapshot is taken as early as this, if
+# A restart applies the log again, at 2 to 10 MB/s. So a snapshot is taken as early as this, if
 # the pause since the previous one makes it cheap.
 EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
 MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 # Of the time that the child runs. Page faults in the applier cost twice as much again.
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.02
-# While a peer is down or lags: it will have to apply the log after the snapshot.
+# While a peer recovers or lags, and could skip to a newer snapshot.
 MAX_NEEDED_SNAPSHOT_TIME_SHARE = 0.05
+# Each pause is multiplied by a random factor, so that replicas do not fork together.
+_PAUSE_FACTOR_RANGE = (0.75, 1.25)
 # The size of a snapshot and the log after it, from which the state counts as large.
 LARGE_STATE_BYTES = 16 * 2**20
 # From this lag a follower skips entries, and a leader expects no snapshot from it.
@@ -50,11 +53,12 @@ SKIP_LAG_MS = 5000
 # From this lag it also takes a snapshot that the third node has not confirmed.
 UNCONFIRMED_SKIP_LAG_MS = 30_000
 # Loading a snapshot takes less time than applying this share of its size as log.
-MIN_SKIPPED_SHARE = 0.5
+MIN_SKIPPED_SHARE = 0.1
 # A copy waits this many times as long as each chunk took, which leaves the link to replication.
 _CHUNK_PAUSE_FACTOR = 2
 _COPY_RETRY_INTERVAL_S = 1.0
 _COPY_TIMEOUT_S = 30.0
+_PEER_POLL_INTERVAL_S = 2.0
 
 _chunk_request_decoder = msgspec.msgpack.Decoder(tuple[Natural, bool])
 _logger = logging.getLogger(__name__)
@@ -86,7 +90,8 @@ class Snapshots:
         self._executor = executor
         self._min_interval_bytes = min_interval_bytes
         self._corrupt_snapshot: Snapshot | None = None
-        self._stored_at, self._duration_s = time.monotonic(), 0.0
+        self._stored_at, self._duration_s, self._pause_factor = time.monotonic(), 0.0, 1.0
+        self._is_peer_lagging = False
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
         self._next_skip_at = 0.0
 
@@ -132,6 +137,14 @@ class Snapshots:
                 _logger.error("cannot write a snapshot: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
+    async def watch_peers(self) -> None:
+        while True:
+            await asyncio.sleep(_PEER_POLL_INTERVAL_S)
+            self._is_peer_lagging = any(
+                status.role == "recovering" or status.apply_delay_ms >= SKIP_LAG_MS
+                for status in await self._peers.list_statuses(CALL_TIMEOUT_S)
+            )
+
     async def _update_snapshot(self) -> None:
         core, leader = self._core, self._core.node.leader
         if self._corrupt_snapshot == self._state.log.snapshot:
@@ -164,13 +177,10 @@ class Snapshots:
             await asyncio.sleep(max(_COPY_RETRY_INTERVAL_S, time.monotonic() - started_at))
 
     def _is_early_snapshot_cheap(self) -> bool:
-        pause_s, leader = time.monotonic() - self._stored_at, self._core.node.leader
-        if pause_s < MIN_EARLY_SNAPSHOT_PAUSE_S:
-            return False
-        is_peer_down = self._peers.list_connected_indexes() != self._state.config.peer_indexes
-        is_needed = is_peer_down or (leader is not None and _lacks_snapshot_source(leader))
+        pause_s = (time.monotonic() - self._stored_at) / self._pause_factor
+        is_needed = self._is_peer_lagging
         max_share = MAX_NEEDED_SNAPSHOT_TIME_SHARE if is_needed else MAX_EARLY_SNAPSHOT_TIME_SHARE
-        return self._duration_s <= max_share * pause_s
+        return pause_s >= max(MIN_EARLY_SNAPSHOT_PAUSE_S, self._duration_s / max_share)
 
     async def _fork_snapshot(self) -> None:
         started_at = time.monotonic()
@@ -253,6 +263,7 @@ class Snapshots:
         )
         self._stored_at = time.monotonic()
         self._duration_s = self._stored_at - started_at
+        self._pause_factor = random.uniform(*_PAUSE_FACTOR_RANGE)
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:
