@@ -27,6 +27,7 @@ from tests.support.virtual_time import VirtualLoop
 # Of the leader's time for a sample, the share that its seal takes.
 _SEAL_SHARE = 0.04
 _HEARTBEAT_INTERVAL_MS = 5000
+_PAYLOAD = bytes(16_000)
 
 
 class Stage:
@@ -57,13 +58,18 @@ class Gateway:
 
     def __init__(self, cell):
         self.cell, self.loop, self.link = cell, VirtualLoop(cell.world), Stage(cell.world)
-        self.intake = intake.IntakeQueue(self, self)
+        self.intake, self._cpu = intake.IntakeQueue(self, self), Stage(cell.world)
+        # A virtual event loop has no lag, so the backlog of the process's CPU stands for it.
+        measure_delay = self.intake.measure_delay
+        self.intake.measure_delay = lambda loop_lag_s: measure_delay(self._cpu.backlog_ms / 1000)
         self.updater, self.lists = SessionUpdater(self.intake, self.loop.time), WaitingLists()
         for service in (self.intake, self.updater, self.lists):
             self.loop.create_task(service.run())
 
     async def put_blobs(self, blobs, digests):
-        count = sum(map(len, blobs))
+        count = sum(map(len, blobs)) // len(_PAYLOAD)
+        self._cpu.rate = self.cell.stages[IntakeStage.GATEWAYS].rate / len(self.cell.gateways)
+        await asyncio.sleep(self._cpu.add_work(count) / 1000)
         await asyncio.sleep(self.link.add_work(count) / 1000)
         await asyncio.sleep(self.cell.stages[IntakeStage.STORES].add_work(count) / 1000)
         return SimpleNamespace(receipts=RECEIPTS)
@@ -109,7 +115,7 @@ class Worker:
 
     def finish_lease(self, lease):
         on_result = partial(self.handle_result, self.cell.world.now)
-        self.gateway.intake.submit_reveal(self.volunteer.create_reveal(lease), b"x", on_result)
+        self.gateway.intake.submit_reveal(self.volunteer.create_reveal(lease), _PAYLOAD, on_result)
         self.cell.pending_count += 1
         self.free_slot_count += 1
         self.send_demand()

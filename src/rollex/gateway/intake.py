@@ -11,6 +11,7 @@ from prometheus_client import Histogram
 
 from rollex.gateway.calls import CallTracker
 from rollex.gateway.overload import MAX_LAG_S
+from rollex.gateway.queue_delay import QueueDelayMeter
 from rollex.gateway.reveal_window import RevealWindow
 from rollex.gateway.write_interval import WriteInterval
 from rollex.ledger.client.blobs import BlobClient
@@ -45,7 +46,7 @@ _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
 _EFFICIENT_PAYLOAD_COUNT = 24
 _EFFICIENT_OPERATION_COUNT = 128
-_CONCURRENT_WRITES = 8
+_CONCURRENT_WRITES, _CONCURRENT_REVEAL_COMMANDS = 16, 8
 _MAX_PAYLOADS_PER_WRITE = 256
 _MIN_BYTES_PER_WRITE, _MAX_BYTES_PER_WRITE = 32 * 1024, 512 * 1024
 # Writes shrink until they take this long. On a slow link, the concurrent ones then complete at
@@ -59,10 +60,10 @@ _MAX_QUEUED_OPERATIONS = 100_000
 _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
 _SHEDDING_SHARE = 0.25
-# They are also shed after this long without the result of a reveal, and while the process's delay
-# exceeds twice the cell's by this much. The cell's intake budget controls a delay that all share.
+# They are also shed after this long without any result of a reveal, and while reveals wait this
+# much longer than twice the cell's latency. The intake budget controls a delay that all share.
 _SHEDDING_STALL_S, _SHEDDING_DELAY_S = 10.0, 2.0
-# The cell's delay arrives some measurements later.
+# The cell's latency arrives some measurements later.
 _SHEDDING_MEASUREMENT_COUNT = 4
 _UNREACHABLE_AFTER_S = 2.0
 
@@ -79,8 +80,6 @@ class _PendingReveal(NamedTuple):
     payload: bytes
     on_result: OnResult
     is_retry: bool
-    # When it took its slot of the window.
-    started_at: float = 0.0
 
 
 class IntakeQueue:
@@ -100,7 +99,11 @@ class IntakeQueue:
             _WRITE_INTERVALS_PER_COMMAND * interval_s,
         )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
+        self._write_slots = asyncio.Semaphore(_CONCURRENT_WRITES)
+        self._stored_bundles = Batcher(self._submit_operations, _MAX_PAYLOADS_PER_WRITE, 0.0)
         self._window = RevealWindow()
+        # From a reveal's arrival to the start of its write, and to its result.
+        self._wait_meter, self._latency_meter = QueueDelayMeter(), QueueDelayMeter()
         self._waiting_reveals: deque[_PendingReveal] = deque()
         self._slow_measurement_count = 0
         self._payload_bytes = 0
@@ -109,7 +112,7 @@ class IntakeQueue:
         # An operation may be changed until this changes.
         self.command_count = 0
         # As the ledger last gave them.
-        self.cell_delay_s, self.min_context_version = 0.0, 0
+        self.cell_latency_s, self.apply_delay_s, self.min_context_version = 0.0, 0.0, 0
         self.ledger_calls = CallTracker(_STAGE_SECONDS.labels("ledger"))
         self.store_calls = CallTracker(_STAGE_SECONDS.labels("store"))
 
@@ -122,30 +125,33 @@ class IntakeQueue:
         return (
             self._get_load() >= _SHEDDING_SHARE
             or self._slow_measurement_count >= _SHEDDING_MEASUREMENT_COUNT
-            or self._window.get_stall_s(_get_loop_time()) >= _SHEDDING_STALL_S
+            or self._latency_meter.get_stall_s(_get_loop_time()) >= _SHEDDING_STALL_S
         )
 
     def measure_delay(self, loop_lag_s: float) -> IntakeDelay | None:
-        """Return the reveals' queueing delay since the last call, or None if there was none."""
-        delay_s = self._window.measure_delay_s(now := _get_loop_time())
-        if delay_s is None or delay_s < 2 * self.cell_delay_s + _SHEDDING_DELAY_S:
+        """Return the reveals' delays since the last call, or None if there was no reveal."""
+        latency_s = self._latency_meter.measure_delay_s(now := _get_loop_time())
+        wait_s = max(self._wait_meter.measure_delay_s(now) or 0.0, loop_lag_s)
+        if wait_s < 2 * self.cell_latency_s + _SHEDDING_DELAY_S:
             self._slow_measurement_count = 0
-        elif self._window.get_stall_s(now) < _SHEDDING_DELAY_S:
+        elif self._latency_meter.get_stall_s(now) < _SHEDDING_DELAY_S:
             self._slow_measurement_count += 1
-        if delay_s is None:
+        if latency_s is None:
             return None
         stage = IntakeStage.LEDGER
         if loop_lag_s > MAX_LAG_S:
             stage = IntakeStage.GATEWAYS
         elif self.store_calls.get_latency_s() > self.ledger_calls.get_latency_s():
             stage = IntakeStage.STORES
-        return IntakeDelay(round(1000 * delay_s), stage)
+        return IntakeDelay(round(1000 * latency_s), round(1000 * wait_s), stage)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            self._tasks = tasks
             tasks.create_task(self._operations.run())
-            for _ in range(_CONCURRENT_WRITES):
-                tasks.create_task(self._reveals.run())
+            tasks.create_task(self._reveals.run())
+            for _ in range(_CONCURRENT_REVEAL_COMMANDS):
+                tasks.create_task(self._stored_bundles.run())
 
     def check_capacity(self) -> None:
         if self._get_load() >= 1:
@@ -161,13 +167,13 @@ class IntakeQueue:
         """Make `payload` durable on two stores, then submit `sample` with their receipts."""
         self._payload_bytes += len(payload)
         self._waiting_reveals.append(_PendingReveal(sample, payload, on_result, is_retry))
-        self._window.add_reveal(now := _get_loop_time())
-        self._start_reveals(now)
+        self._wait_meter.record_arrival(now := _get_loop_time())
+        self._latency_meter.record_arrival(now)
+        self._start_reveals()
 
-    def _start_reveals(self, now: float) -> None:
+    def _start_reveals(self) -> None:
         for _ in range(self._window.take_slots(len(self._waiting_reveals))):
-            sample, payload, on_result, is_retry, _ = self._waiting_reveals.popleft()
-            reveal = _PendingReveal(sample, payload, on_result, is_retry, now)
+            sample = (reveal := self._waiting_reveals.popleft()).sample
             if sample.commit.version >= self.min_context_version:
                 is_batch_ready = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
                 self._reveals.add_item(reveal, is_urgent=is_batch_ready)
@@ -178,10 +184,8 @@ class IntakeQueue:
     def _finish_stale_check(self, reveal: _PendingReveal, result: OperationResult) -> None:
         """A stale payload is written only if the ledger may accept it, as when it is a repeat."""
         if isinstance(result, Refusal):
-            self._window.release_slots(1)
-            self._payload_bytes -= len(reveal.payload)
-            reveal.on_result(result)
-            self._start_reveals(_get_loop_time())
+            self._wait_meter.record_departures(1, _get_loop_time())
+            self._finish_bundle([reveal], result)
         else:
             self._reveals.add_item(reveal)
 
@@ -197,7 +201,9 @@ class IntakeQueue:
         self._operations.interval_s = _WRITE_INTERVALS_PER_COMMAND * self._reveals.interval_s
         while reveals:
             count = _count_fitting_reveals(reveals, self._write_limit_bytes)
-            await self._write_payloads(reveals[:count])
+            await self._write_slots.acquire()
+            self._wait_meter.record_departures(count, _get_loop_time())
+            self._tasks.create_task(self._write_payloads(reveals[:count]))
             reveals = reveals[count:]
 
     async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
@@ -212,28 +218,26 @@ class IntakeQueue:
         ]
         limit_bytes, started_at = self._write_limit_bytes, time.monotonic()
         upload = await self.store_calls.track_call(self._blobs.put_blobs(blobs, digests=digests))
+        self._write_slots.release()
         size, duration_s = sum(map(len, blobs)), time.monotonic() - started_at
         self._write_limit_bytes = _scale_write_limit(limit_bytes, size, duration_s)
-        stored: list[_PendingOperation] = []
+        commands = self._stored_bundles if self._is_submitting_in_order else self._operations
         for bundle, digest in zip(bundles, digests, strict=True):
             samples = [reveal.sample for reveal in bundle]
             operation = RevealBundle(upload.receipts, samples, digest if len(bundle) > 1 else b"")
-            stored.append((operation, partial(self._finish_bundle, bundle)))
-        if self._is_submitting_in_order:
-            await self._submit_operations(stored)
-        else:
-            for pending in stored:
-                self._operations.add_item(pending, is_urgent=True)
+            commands.add_item((operation, partial(self._finish_bundle, bundle)), is_urgent=True)
 
     def _finish_bundle(self, reveals: list[_PendingReveal], result: OperationResult) -> None:
         if isinstance(result, Refusal) and result.reason is Reason.INVALID_RECEIPT:
             # A store restarted, or the receipt expired during an outage.
             for reveal in reveals:
+                self._wait_meter.record_arrival(_get_loop_time())
                 self._reveals.add_item(reveal)
             return
-        self._window.record_result(len(reveals), reveals[0].started_at, now := _get_loop_time())
-        self._start_reveals(now)
-        for index, (_, payload, on_result, _, _) in enumerate(reveals):
+        self._latency_meter.record_departures(len(reveals), _get_loop_time())
+        self._window.release_slots(len(reveals), self.apply_delay_s)
+        self._start_reveals()
+        for index, (_, payload, on_result, _) in enumerate(reveals):
             self._payload_bytes -= len(payload)
             if not isinstance(result, BundleResult):
                 on_result(result)

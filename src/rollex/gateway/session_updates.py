@@ -142,7 +142,8 @@ class SessionUpdater:
             raise TypeError(f"the ledger answered UpdateSessions with {result}")
         self._unanswered_count -= 1
         self.latest_version = result.latest_version
-        self._intake.cell_delay_s = result.intake_delay_ms / 1000
+        self._intake.cell_latency_s = result.intake_latency_ms / 1000
+        self._intake.apply_delay_s = result.apply_delay_ms / 1000
         if result.is_reset:
             self.watched.clear()
         for on_result in callbacks:

@@ -69,9 +69,10 @@ class IntakeStage(StrEnum):
 
 
 class IntakeDelay(Struct, array_like=True, frozen=True, order=True, gc=False):
-    """How long reveals wait in queues, and the stage that causes most of that."""
+    """From a reveal's arrival to its result and to the start of its write; the slowest stage."""
 
-    delay_ms: Natural
+    latency_ms: Natural
+    wait_ms: Natural
     stage: IntakeStage
 
 
@@ -109,8 +110,9 @@ class SessionUpdates(Struct, tag=True, array_like=True, gc=False):
     is_reset: bool
     # The sessions whose watch has ended for any other cause. A request returns the cause.
     unwatched_ids: list[int]
-    # The queueing delay that the cell's gateway processes share.
-    intake_delay_ms: int = 0
+    # What the cell's gateway processes share of `IntakeDelay.latency_ms`, and the last `Tick`'s.
+    intake_latency_ms: int = 0
+    apply_delay_ms: int = 0
 
 
 class CheckCommit(_Operation):

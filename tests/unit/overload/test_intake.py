@@ -8,8 +8,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rollex.gateway.budgets import SAMPLE_IDS_PER_UNIT, MessageBudget
-from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.intake import REPEAT, IntakeQueue
+from rollex.protocol.errors import Reason
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.messages import Refusal
 from rollex.worker.gateway_policy import Action
 from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until
@@ -65,6 +67,27 @@ async def test_reveals_leave_a_slow_ledger_time_for_seals(advance_clock):
             await asyncio.sleep(0)
         bundles = [each for call in ledger.submit.mock_calls for each in call.args[0].operations]
         assert sum(len(bundle.reveals) for bundle in bundles) <= MAX_SAMPLES_PER_COMMAND / 4
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+async def test_stale_payload_is_written_only_if_the_ledger_may_accept_it(is_repeat):
+    refusal, results = Refusal(Reason.STALE, ""), []
+    replies = [[None], [REPEAT]] if is_repeat else [[refusal]]
+    ledger, blobs = Mock(submit=AsyncMock(side_effect=replies)), AsyncMock()
+    async with run_intake(ledger, blobs) as intake:
+        intake.min_context_version = 1
+        intake.submit_reveal(Mock(commit=Mock(version=0)), bytes(100), results.append)
+        await wait_until(lambda: results)
+    assert (results, blobs.put_blobs.called) == ([REPEAT if is_repeat else refusal], is_repeat)
+
+
+async def test_backlog_uses_concurrent_writes():
+    ledger = Mock(submit=AsyncMock(side_effect=wait_forever))
+    blobs = Mock(put_blobs=AsyncMock(side_effect=wait_forever))
+    async with run_intake(ledger, blobs) as intake:
+        for _ in range(8):
+            intake.submit_reveal(Mock(commit=Mock(version=0)), bytes(400_000), Mock())
+        await wait_until(lambda: blobs.put_blobs.call_count == 8)
 
 
 @mark_known_issue("the message budget does not grow with the leases that a worker holds")

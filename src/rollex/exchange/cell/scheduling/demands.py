@@ -50,9 +50,9 @@ def update_sessions(state: CellState, operation: UpdateSessions) -> SessionUpdat
     secrets = extend_reservations(state, operation.extensions)
     refused_indexes = apply_increments(state, operation.increments)
     unwatched_ids, gateway.unwatched_ids = [*gateway.unwatched_ids], {}
-    delay_ms = state.scheduling.intake.delay_ms
+    delays_ms = state.scheduling.intake.latency_ms, round(state.scheduling.intake.apply_delay_ms)
     return SessionUpdates(
-        grants, secrets, refused_indexes, state.version, is_reset, unwatched_ids, delay_ms
+        grants, secrets, refused_indexes, state.version, is_reset, unwatched_ids, *delays_ms
     )
 
 

@@ -5,13 +5,18 @@ stable. Leases that follow acknowledgements instead have the slowest stage's rat
 delay only corrects how many are outstanding (journal/intake-budget.md).
 """
 
+from rollex.exchange.cell.scheduling.state import IntakeBudget
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.commands import Tick
 from rollex.protocol.operations import IntakeDelay, IntakeStage
 from rollex.protocol.samples import Sample
 
-# A greater queueing delay is congestion.
-_TARGET_DELAY_MS = 300
+# A longer wait for the applier, or in the gateways for a write, is a backlog, and so congestion.
+_MAX_BACKLOG_MS = 300
+_APPLY_DELAY_SMOOTHING_MS = 400
+# A higher latency without a backlog may be a queue in a store, or a slow network or fsync. It is
+# congestion only while there is a budget, and only for this long.
+_MAX_LATENCY_MS, _LATENCY_TRIAL_MS = 700, 120_000
 # Congestion starts the budget once it has lasted this long while samples were acknowledged.
 _START_AFTER_MS = 2000
 _STALL_TIMEOUT_MS = 2000
@@ -22,10 +27,12 @@ _MAX_BURST_DELAY_MS = 1500
 # In each lease duration, the outstanding leases fall by the length of a standing queue, up to this
 # share. Without congestion they rise by this much of the stage's time.
 _MAX_REDUCTION, _INCREASE_MS = 0.8, 300
-# Without congestion, leases have at least this share of the rate at the last standing queue.
+# Without a backlog, leases have at least this share of the rate at the last standing queue.
 _MIN_CAPACITY_SHARE, _MIN_LEASES_PER_MS = 0.95, 0.001
 # Growth accelerates after this many lease durations without congestion, by this much in each.
 _ACCELERATION_DURATIONS, _ACCELERATION, _MAX_GROWTH = 3, 0.05, 0.25
+# It does so after one while the rate is below this share of a recent capacity.
+_RECOVERY_SHARE, _CAPACITY_MEMORY_MS = 0.85, 600_000
 # Congestion cancels this many times its duration of that time.
 _CONGESTION_WEIGHT = 3
 # The budget ends once it has refused nothing for this many lease durations or steps.
@@ -38,7 +45,7 @@ _MAX_REPORT_AGE_MS = 5000
 # A gateway process's delay counts up to this multiple of the median.
 _MAX_DELAY_RATIO = 3
 _MAX_STAGE_VOTES = 100
-# A lease is not charged for its age if the delay was this share of it.
+# A lease is not charged for its age if the latency was this share of it.
 _EXCUSING_DELAY_SHARE, _MIN_EXCUSING_DELAY_MS = 1 / 16, 1000
 _PEAK_DECAY_RATE = 0.25
 _MIN_REPORTED_MS = 10_000
@@ -60,11 +67,11 @@ def find_slow_stage(state: CellState) -> IntakeStage | None:
 def is_delayed_by_intake(state: CellState, sample: Sample) -> bool:
     """Return whether the servers' queues may have made the lease of `sample` too old."""
     scheduling = state.scheduling
-    delay_ms = scheduling.intake.peak_delay_ms
+    delay_ms = scheduling.intake.peak_latency_ms
     for session_id in state.workers[sample.worker_id].session_ids:
         gateway_id = scheduling.sessions[session_id].gateway_id
         if gateway_id is not None and (report := scheduling.gateways[gateway_id].intake_delay):
-            delay_ms = max(delay_ms, report.delay_ms)
+            delay_ms = max(delay_ms, report.latency_ms)
     age_ms = state.time_ms - sample.leased_at_ms
     return delay_ms >= max(_MIN_EXCUSING_DELAY_MS, _EXCUSING_DELAY_SHARE * age_ms)
 
@@ -73,8 +80,8 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     budget, step_ms = state.scheduling.intake, state.scheduling.step_duration_ms
     if (elapsed_ms := state.time_ms - budget.updated_at_ms) < _UPDATE_INTERVAL_MS:
         return
-    applied_count, lost_count, lag_ms = _count_ended_leases(state, tick)
-    delay_ms = _update_delay(state, tick, lag_ms, elapsed_ms)
+    applied_count, lost_count = _count_ended_leases(state, tick)
+    delay_ms, has_backlog = _measure_delay(state, tick, elapsed_ms)
     standing_ms = max(min(_STANDING_STEP_SHARE * step_ms, _MAX_STANDING_MS), _START_AFTER_MS)
     was_standing = budget.congested_ms >= standing_ms
     _count_congestion(state, delay_ms, elapsed_ms)
@@ -90,35 +97,42 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     if (credit := budget.max_sample_id - state.last_sample_id) <= 0:
         budget.spent_at_ms = state.time_ms
     # A lease's duration includes its reveal's delay.
-    lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS) + lag_ms
+    lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS)
+    lease_ms += budget.lag_ms
     budget.drained_ms *= max(0.0, 1 - elapsed_ms / lease_ms)
+    budget.peak_capacity_per_ms *= max(0.0, 1 - elapsed_ms / _CAPACITY_MEMORY_MS)
     earned_count = float(applied_count)
-    if delay_ms <= _TARGET_DELAY_MS:
-        duration_count = max(0.0, budget.quiet_ms / lease_ms - _ACCELERATION_DURATIONS)
-        earned_count *= 1 + min(
-            _INCREASE_MS / lease_ms + _ACCELERATION * duration_count, _MAX_GROWTH
-        )
-        min_rate = max(_MIN_CAPACITY_SHARE * budget.capacity_per_ms, _MIN_LEASES_PER_MS)
-        earned_count += max(0.0, min_rate - budget.samples_per_ms) * elapsed_ms
+    if not delay_ms:
+        earned_count *= 1 + _compute_growth(budget, lease_ms)
     elif (is_standing := budget.congested_ms >= standing_ms) or delay_ms > _MAX_BURST_DELAY_MS:
-        if is_standing:
+        if is_standing and has_backlog:
             budget.capacity_per_ms = budget.samples_per_ms
+            budget.peak_capacity_per_ms = max(budget.peak_capacity_per_ms, budget.capacity_per_ms)
         if is_standing and not was_standing:
             # Credit that was saved before this queue would refill it.
             credit = min(
-                credit, (_TARGET_DELAY_MS + 2 * tick.apply_delay_ms) * budget.samples_per_ms
+                credit, (_MAX_BACKLOG_MS + 2 * tick.apply_delay_ms) * budget.samples_per_ms
             )
         excess_ms = max(delay_ms - budget.drained_ms / 2, _INCREASE_MS)
         reduction = min(excess_ms / lease_ms, _MAX_REDUCTION)
         budget.drained_ms += reduction * elapsed_ms
         earned_count *= 1 - reduction
+    if not has_backlog and credit <= _MAX_LATENCY_MS * budget.capacity_per_ms:
+        min_rate = max(_MIN_CAPACITY_SHARE * budget.capacity_per_ms, _MIN_LEASES_PER_MS)
+        earned_count += max(0.0, min_rate - budget.samples_per_ms) * elapsed_ms
     is_ended = state.time_ms - budget.spent_at_ms > _END_DURATIONS * max(lease_ms, step_ms)
     credit += earned_count + lost_count
     budget.max_sample_id = None if is_ended else state.last_sample_id + credit
 
 
-def _count_ended_leases(state: CellState, tick: Tick) -> tuple[int, int, int]:
-    """Return the new samples that a follower has applied too, the new losses, and its lag.
+def _compute_growth(budget: IntakeBudget, lease_ms: float) -> float:
+    is_recovering = budget.samples_per_ms < _RECOVERY_SHARE * budget.peak_capacity_per_ms
+    duration_count = budget.quiet_ms / lease_ms - (1 if is_recovering else _ACCELERATION_DURATIONS)
+    return min(_INCREASE_MS / lease_ms + _ACCELERATION * max(0.0, duration_count), _MAX_GROWTH)
+
+
+def _count_ended_leases(state: CellState, tick: Tick) -> tuple[int, int]:
+    """Return the new samples that a follower has applied too, and the new lost leases.
 
     Only lag that grows counts. One that appears at once is that of a node which has returned.
     """
@@ -136,40 +150,58 @@ def _count_ended_leases(state: CellState, tick: Tick) -> tuple[int, int, int]:
     budget.reported_lag_ms, budget.updated_at_ms, applied_count = reported_ms, now_ms, 0
     while budget.unapplied_counts and budget.unapplied_counts[0][0] <= now_ms - budget.lag_ms:
         applied_count += budget.unapplied_counts.pop(0)[1]
-    return applied_count, lost_count, budget.lag_ms
+    return applied_count, lost_count
 
 
-def _update_delay(state: CellState, tick: Tick, lag_ms: int, elapsed_ms: int) -> int:
-    """A shared stage delays every gateway process, so a slow minority does not count."""
+def _measure_delay(state: CellState, tick: Tick, elapsed_ms: int) -> tuple[int, bool]:
+    """Return the delay if there is congestion, and otherwise 0; and whether there is a backlog."""
     budget = state.scheduling.intake
+    weight = min(1.0, elapsed_ms / _APPLY_DELAY_SMOOTHING_MS)
+    budget.apply_delay_ms += weight * (tick.apply_delay_ms - budget.apply_delay_ms)
+    shared = _merge_gateway_delays(state)
+    budget.latency_ms = max(shared.latency_ms, round(budget.apply_delay_ms))
+    decayed_ms = budget.peak_latency_ms - _PEAK_DECAY_RATE * elapsed_ms
+    budget.peak_latency_ms = max(float(budget.latency_ms), decayed_ms)
+    has_backlog = max(shared.wait_ms, budget.apply_delay_ms, budget.lag_ms) > _MAX_BACKLOG_MS
+    if has_backlog or budget.latency_ms <= _MAX_LATENCY_MS:
+        budget.queue_seen_at_ms = state.time_ms
+    is_queue = 0 < state.time_ms - budget.queue_seen_at_ms <= _LATENCY_TRIAL_MS
+    if not (has_backlog or (is_queue and budget.max_sample_id is not None)):
+        return 0, False
+    stage = IntakeStage.FOLLOWERS if budget.lag_ms > budget.latency_ms else shared.stage
+    if not budget.stage_vote_count:
+        budget.stage = stage
+    vote = 1 if stage is budget.stage else -1
+    budget.stage_vote_count = min(budget.stage_vote_count + vote, _MAX_STAGE_VOTES)
+    return max(budget.latency_ms, budget.lag_ms), has_backlog
+
+
+def _merge_gateway_delays(state: CellState) -> IntakeDelay:
+    """A shared stage delays every gateway process, so a slow minority hardly counts."""
     reports = sorted(
         gateway.intake_delay
         for gateway in state.scheduling.gateways.values()
         if gateway.intake_delay and state.time_ms - gateway.counted_at_ms <= _MAX_REPORT_AGE_MS
     )
-    slowest = IntakeDelay(tick.apply_delay_ms, IntakeStage.LEDGER)
-    if reports:
-        median = reports[(len(reports) - 1) // 2]
-        total_ms = sum(min(each.delay_ms, _MAX_DELAY_RATIO * median.delay_ms) for each in reports)
-        slowest = max(slowest, IntakeDelay(total_ms // len(reports), median.stage))
-    budget.delay_ms = slowest.delay_ms
-    decayed_ms = budget.peak_delay_ms - _PEAK_DECAY_RATE * elapsed_ms
-    budget.peak_delay_ms = max(float(slowest.delay_ms), decayed_ms)
-    slowest = max(slowest, IntakeDelay(lag_ms, IntakeStage.FOLLOWERS))
-    if slowest.delay_ms > _TARGET_DELAY_MS:
-        if not budget.stage_vote_count:
-            budget.stage = slowest.stage
-        vote = 1 if slowest.stage is budget.stage else -1
-        budget.stage_vote_count = min(budget.stage_vote_count + vote, _MAX_STAGE_VOTES)
-    return slowest.delay_ms
+    if not reports:
+        return IntakeDelay(0, 0, IntakeStage.LEDGER)
+    median = reports[(len(reports) - 1) // 2]
+    limit_ms = _MAX_DELAY_RATIO * median.latency_ms
+    return IntakeDelay(
+        sum(min(each.latency_ms, limit_ms) for each in reports) // len(reports),
+        sum(min(each.wait_ms, limit_ms) for each in reports) // len(reports),
+        median.stage,
+    )
 
 
 def _count_congestion(state: CellState, delay_ms: int, elapsed_ms: int) -> None:
     """A stage that acknowledges nothing has an outage, which says nothing about its capacity."""
     budget = state.scheduling.intake
-    if delay_ms <= _TARGET_DELAY_MS:
+    if not delay_ms:
         budget.congested_ms = 0
-        budget.quiet_ms += elapsed_ms
+        # A queue in a store may be growing already.
+        is_low = budget.latency_ms <= _MAX_BACKLOG_MS
+        budget.quiet_ms += elapsed_ms if is_low else elapsed_ms // _CONGESTION_WEIGHT
     elif state.time_ms - budget.acknowledged_at_ms < _STALL_TIMEOUT_MS:
         elapsed_ms = min(elapsed_ms, _STALL_TIMEOUT_MS // 2)
         budget.congested_ms += elapsed_ms

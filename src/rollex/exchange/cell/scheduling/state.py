@@ -156,17 +156,22 @@ class IntakeBudget(Struct):
     acknowledged_count: int = 0
     lost_count: int = 0
     acknowledged_at_ms: int = 0
-    # The reveals' queueing delay, and its decaying maximum.
-    delay_ms: int = 0
-    peak_delay_ms: float = 0.0
+    # The reveals' latency, its decaying maximum, and the recent mean of the leader's apply delay.
+    latency_ms: int = 0
+    peak_latency_ms: float = 0.0
+    apply_delay_ms: float = 0.0
+    # The last update with a backlog or a low latency. Either shows that a high one is a queue.
+    queue_seen_at_ms: int = 0
     # The lag of the more current follower, as reported and as counted, and the times and counts
     # of the acknowledgements within it.
     reported_lag_ms: int = 0
     lag_ms: int = 0
     unapplied_counts: list[tuple[int, int]] = []
-    # The recent rate of acknowledgements, and its value at the last standing queue.
+    # The recent rate of acknowledgements, its value at the last standing queue, and the
+    # decaying maximum of those.
     samples_per_ms: float = 0.0
     capacity_per_ms: float = 0.0
+    peak_capacity_per_ms: float = 0.0
     # By how much the recent reductions will still lower the delay.
     drained_ms: float = 0.0
     # For how long there has been congestion, and for how long hardly any.

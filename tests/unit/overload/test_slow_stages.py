@@ -1,0 +1,117 @@
+"""Each stage in turn gets twice its capacity, in virtual time."""
+
+import math
+
+import pytest
+
+from rollex.admin.status import CellStatus, ClusterStatus
+from rollex.protocol.operations import IntakeStage
+from tests.support.exchange import check_invariants
+from tests.support.intake_overload import run_cell
+
+CAPACITY, LEASE_S, STEP_S = 100, 4, 6
+SHARED_STAGES = {
+    IntakeStage.STORES: "blob stores",
+    IntakeStage.LEDGER: "ledger leader",
+    IntakeStage.FOLLOWERS: "ledger followers",
+    IntakeStage.GATEWAYS: "gateways",
+}
+
+
+def create_cell(load):
+    return run_cell(load * CAPACITY, LEASE_S, STEP_S, gateway_count=2, slot_count=4)
+
+
+def assert_nobody_is_charged(cell):
+    state = cell.harness.state
+    assert not any(worker.loss_rate for worker in state.workers.values())
+    assert state.totals.closed_task_count == 0
+
+
+@pytest.mark.parametrize("stage", SHARED_STAGES)
+def test_cell_keeps_the_rate_of_its_slowest_stage(stage):
+    with create_cell(load=2) as cell:
+        cell.run_for(2 * STEP_S)
+        cell.stages[stage].rate = CAPACITY
+        assert cell.run_for(10 * STEP_S).trained_rate >= 0.9 * CAPACITY
+        for _ in range(2):
+            result = cell.run_for(5 * STEP_S)
+            assert result.trained_rate >= 0.9 * CAPACITY
+            assert result.p99_s < 2
+            # These bound the gateways' memory, and the log and payloads that followers keep.
+            assert result.max_pending_count < 2 * CAPACITY
+            assert result.max_follower_lag_s < 3
+            assert result.status.slow_stage is stage
+        problem = ClusterStatus([CellStatus(result.status, [])]).overload_problem
+        assert problem.endswith(SHARED_STAGES[stage])
+        assert_nobody_is_charged(cell)
+        check_invariants(cell.harness.state)
+
+
+def test_budget_ends_once_the_capacity_has_returned():
+    with create_cell(load=2) as cell:
+        cell.stages[IntakeStage.STORES].rate = CAPACITY
+        assert cell.run_for(8 * STEP_S).status.slow_stage is IntakeStage.STORES
+        cell.stages[IntakeStage.STORES].rate = math.inf
+        cell.run_for(9 * STEP_S)
+        result = cell.run_for(5 * STEP_S)
+        assert result.trained_rate >= 1.9 * CAPACITY
+        assert cell.harness.state.scheduling.intake.max_sample_id is None
+
+
+@pytest.mark.parametrize("stage", [IntakeStage.STORES, IntakeStage.LEDGER])
+def test_short_stall_does_not_cut_the_rate(stage):
+    with create_cell(load=0.7) as cell:
+        cell.stages[stage].rate = CAPACITY
+        cell.run_for(2 * STEP_S)
+        cell.stages[stage].stall(3)
+        cell.run_for(3 * STEP_S)
+        result = cell.run_for(3 * STEP_S)
+        assert result.trained_rate >= 0.66 * CAPACITY
+        assert result.status.slow_stage is None
+
+
+@pytest.mark.parametrize("stage", [IntakeStage.STORES, IntakeStage.LEDGER])
+def test_latency_is_not_taken_for_a_queue(stage):
+    with create_cell(load=2) as cell:
+        cell.run_for(2 * STEP_S)
+        cell.stages[stage].latency_ms = 600
+        cell.run_for(4 * STEP_S)
+        result = cell.run_for(3 * STEP_S)
+        assert result.p99_s < 2
+        assert result.status.slow_stage is None
+        assert all(worker.tracker.wait_reason is None for worker in cell.workers)
+
+
+def test_one_slow_gateway_does_not_limit_the_others():
+    with run_cell(1.5 * CAPACITY, LEASE_S, STEP_S, gateway_count=3, slot_count=4) as cell:
+        cell.gateways[0].link.rate = 0.2 * CAPACITY
+        cell.run_for(4 * STEP_S)
+        result = cell.run_for(6 * STEP_S)
+        assert result.trained_rate >= 1.1 * CAPACITY
+        assert cell.harness.state.scheduling.intake.max_sample_id is None
+        assert_nobody_is_charged(cell)
+
+
+@pytest.mark.parametrize("returns_leases", [False, True])
+def test_key_that_never_delivers_does_not_lower_the_budget(returns_leases):
+    with create_cell(load=2) as cell:
+        cell.stages[IntakeStage.STORES].rate = CAPACITY
+        cell.run_for(10 * STEP_S)
+        hoarder, rates = cell.harness.add_volunteer(slot_count=1024), []
+        for _ in range(5 * STEP_S):
+            for lease in hoarder.request_grant(1024).leases * returns_leases:
+                hoarder.release(lease)
+            rates.append(cell.run_for(1).trained_rate)
+        assert hoarder.last_sample_id > 0
+        assert sum(rates) / len(rates) >= 0.9 * CAPACITY
+
+
+def test_reveals_that_go_stale_in_a_gateway_are_charged_to_nobody():
+    with create_cell(load=1) as cell:
+        cell.run_for(2 * STEP_S)
+        cell.stages[IntakeStage.STORES].stall(7 * STEP_S)
+        cell.run_for(9 * STEP_S)
+        assert cell.harness.state.totals.lost_lease_counts["aged_out"] > CAPACITY * LEASE_S
+        assert_nobody_is_charged(cell)
+        assert cell.run_for(3 * STEP_S).trained_rate >= 0.9 * CAPACITY
