@@ -14,22 +14,10 @@ from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment, Segments, truncate_segments
 
 
-from array import array
-T = array('I', bytes(4 << 21))
-
-
-def get_res(sample):
-    r = sample.reservations
-    if r and (v := T[sample.sample_id]) and (v := v & 0x3FFFFFF) != (last := r[-1]).token_count:
-        r = (*r[:-1], Segment(last.version, v))
-    return r
-
-
 def reserve_first_tokens(state: CellState, sample: Sample, token_count: int) -> Lease:
     if token_count >= (sample.sampling or state.settings.sampling).max_tokens:
         token_count = ALL_POSITIONS
     sample.reservations = (Segment(sample.version, token_count),)
-    T[sample.sample_id] = token_count
     return describe_lease(sample, token_count)
 
 
@@ -62,12 +50,11 @@ def extend_reservations(
             or requested[-1].version > latest_version
         ):
             secrets.append(None)
-        elif _is_prefix(get_res(sample), requested):
-            T[sample_id] = len(requested) - 1 << 26 | requested[-1].token_count
+        elif _is_prefix(sample.reservations, requested):
             sample.reservations = requested
             secrets.append((sample.seed, sample.noise_key))
         else:
-            is_repeat = _is_prefix(requested, get_res(sample))
+            is_repeat = _is_prefix(requested, sample.reservations)
             secrets.append((sample.seed, sample.noise_key) if is_repeat else None)
     return secrets
 
@@ -77,16 +64,11 @@ def apply_increments(state: CellState, increments: list[Increment]) -> IdSet:
     refused_indexes: IdSet = {}
     get_sample = state.samples.get
     for index, (sample_id, segment_index, token_count) in enumerate(increments):
-        if (v := T[sample_id]) and v >> 26 == segment_index:
-            if token_count > v & 0x3FFFFFF:
-                T[sample_id] = segment_index << 26 | token_count
-            continue
         sample = get_sample(sample_id)
         if sample is None or segment_index >= len(reserved := sample.reservations):
             refused_indexes[index] = None
         elif token_count > (segment := reserved[segment_index]).token_count:
             if segment_index + 1 == len(reserved):
-                T[sample_id] = segment_index << 26 | token_count
                 segment = Segment(segment.version, token_count)
                 sample.reservations = (*reserved[:-1], segment) if segment_index else (segment,)
             else:
@@ -96,15 +78,10 @@ def apply_increments(state: CellState, increments: list[Increment]) -> IdSet:
 
 def check_reserved(sample: Sample, token_count: int, segments: Segments) -> None:
     """Refuse a reveal unless each of its tokens has the version on which it was reserved."""
-    v = T[sample.sample_id]
-    T[sample.sample_id] = 0
-    if not segments and token_count <= v < 1 << 26:
+    first = sample.reservations[0]
+    if not segments and token_count <= first.token_count:
         return
-    r = sample.reservations
-    if v: r = (*r[:-1], Segment(r[-1].version, v & 0x3FFFFFF))
-    if not segments and token_count <= r[0].token_count:
-        return
-    if truncate_segments(r, token_count) != segments:
+    if truncate_segments(sample.reservations, token_count) != segments:
         reserved = [(segment.version, segment.token_count) for segment in sample.reservations]
         raise RefusedError(
             Reason.WRONG_WEIGHTS,
