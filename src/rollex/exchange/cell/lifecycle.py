@@ -2,7 +2,6 @@
 
 import struct
 
-from msgspec.structs import astuple
 from rollex.exchange.cell.held_out import record_result
 from rollex.exchange.cell.retention.archive import register_sample, release_sample
 from rollex.exchange.cell.scheduling.state import Group
@@ -176,8 +175,7 @@ def _end_samples(state: CellState, samples: list[Sample]) -> None:
         sample_id, pages = sample.sample_id, pages_by_version[sample.version]
         sample.signature = sample.salt = b""
         live_ids = pages[page_index := get_page_index(sample_id)]
-        astuple(worker := workers[sample.worker_id])
-        del live_ids[sample_id], worker.sample_ids[sample_id]
+        del live_ids[sample_id], workers[sample.worker_id].sample_ids[sample_id]
         if not live_ids:
             del pages[page_index]
 

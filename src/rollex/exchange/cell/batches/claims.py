@@ -1,6 +1,5 @@
 """Claims. A claim only reserves samples, so that one rank reads them."""
 
-from msgspec.structs import astuple
 from collections.abc import Iterator
 from itertools import chain
 
@@ -127,7 +126,6 @@ def _select_samples(state: CellState, command: ClaimSamples) -> list[GroupPart]:
         if group.group_id in selected:
             continue
         members = find_samples(group.verified_ids)
-        [*map(astuple, members)]
         if has_stale_samples:
             members = state.select_fresh(members)
         remaining_capacity = command.max_count - selected_count

@@ -4,7 +4,6 @@ A cell aborts a batch only on the word of the root or of the batch's rank, never
 """
 
 import sys
-from msgspec.structs import astuple
 from collections.abc import Container
 
 from msgspec.structs import asdict
@@ -273,7 +272,6 @@ def select_members(
 
 def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int]) -> None:
     samples = state.samples.find_all(sample_ids)
-    [*map(astuple, samples)]
     parts = _group_samples(state, samples)
     for group, members in parts:
         record_rewards(state, group, members, batch.statistics[group.group_id])

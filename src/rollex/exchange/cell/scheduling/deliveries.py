@@ -5,7 +5,6 @@ Each average clips outliers at twice its value, so that no forger or single acco
 
 import math
 
-from msgspec.structs import astuple
 from rollex.exchange.cell.scheduling.leases import detach_lease, lose_lease
 from rollex.exchange.cell.scheduling.losses import settle_reported_failures
 from rollex.exchange.cell.scheduling.shares import decay_share
@@ -40,7 +39,6 @@ def record_delivery(state: CellState, worker: Worker, sample: Sample, generation
 
 def _complete_lease(state: CellState, worker: Worker, sample: Sample, generation_ms: int) -> None:
     scheduling, session = state.scheduling, detach_lease(state, worker, sample)
-    astuple(session)
     session.delivery_credit += 1
     if scheduling.fleet_loss_rate:
         scheduling.fleet_loss_rate -= scheduling.fleet_loss_rate / get_fleet_window(state)

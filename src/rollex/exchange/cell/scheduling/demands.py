@@ -1,6 +1,5 @@
 """Meets the demands that a gateway has collected, within each session's limits."""
 
-from msgspec.structs import astuple
 from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.scheduling.admission import find_admission_block
 from rollex.exchange.cell.scheduling.offers import Offer
@@ -120,7 +119,6 @@ class _Scheduler:
             )
             if (
                 session is None
-                or not astuple(session)
                 or session.worker_id != (worker_id := request.worker_id)
                 or version is None
                 or version not in versions
@@ -133,7 +131,6 @@ class _Scheduler:
                 or session.last_lease_id > request.last_sample_id
                 or (session.tokens_per_ms < standby_tokens_per_ms and is_on_standby(state, session))
                 or (worker := workers[worker_id]).probation_remaining
-                or not astuple(worker)
                 or worker_id in suspicions
                 or worker_id in delayed_ids
                 or shares[worker.account].restricted_until_period > period

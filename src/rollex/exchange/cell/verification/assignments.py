@@ -254,7 +254,7 @@ def _describe_checks(state: CellState, verifier: Verifier) -> Checks:
     spare_audits = takewhile(lambda each: each.kind is AuditKind.SPARE, reversed(assigned_audits))
     suspected_ids = rescore_ids if verification.suspicions else ()
     return Checks(
-        [rescores[key].sample or samples[key].__copy__() for key in rescore_ids if key in rescores],
+        [rescores[key].sample or samples[key] for key in rescore_ids if key in rescores],
         [check.sample for check in assigned_audits if check.sample is not None],
         sum(not check.is_suspected for check in spare_audits),
         dict(state.weights_hashes) if assigned_audits else {},

@@ -1,6 +1,5 @@
 """What the end of a check does: a pass, a ban, or the one consequence of no decision."""
 
-from msgspec.structs import astuple
 from itertools import takewhile
 
 from rollex.exchange.cell.bans import ban_worker
@@ -45,7 +44,6 @@ def pass_rescores(state: CellState, passed: list[tuple[int, Check, Verdict | Vot
     scored, released, statuses = [], [], []
     for sample_id, check, vote in passed:
         worker, sample = workers[check.worker_id], get_sample(sample_id)
-        astuple(worker); sample and astuple(sample)
         if sample is not None and sample.state is not ACKNOWLEDGED:
             sample = _find_changeable_sample(state, sample_id)
         if sample is None or sample.reward is not None or check.is_suspected:
