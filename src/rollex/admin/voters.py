@@ -82,6 +82,11 @@ def describe_voters(status: Status) -> str | None:
         text = ", ".join(note for note, applies in notes.items() if applies)
         return f"{voter.host} ({text})" if text else voter.host
 
+    texts_by_cell: dict[int, list[str]] = {}
+    for voter in status.voters:
+        texts_by_cell.setdefault(voter.cell_index, []).append(describe_voter(voter))
+    if len(texts_by_cell) > 1:
+        return "; ".join(f"cell {i}: {', '.join(texts)}" for i, texts in texts_by_cell.items())
     return ", ".join(map(describe_voter, status.voters)) or None
 
 

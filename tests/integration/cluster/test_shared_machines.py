@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import shutil
 import signal
 import sys
@@ -175,7 +176,9 @@ async def test_a_cluster_grows_on_its_own_machines_and_survives_their_loss(tmp_p
         await load.train_until_acknowledged(cell_count=2)
         await load.stop_workers()
         await load.check_acknowledged_samples()
-        assert "on the fullest machine" in (await fleet.run_command("status")).stdout
+        status = (await fleet.run_command("status")).stdout
+        assert "on the fullest machine" in status
+        assert re.search(r"^voters +cell 0: .*; cell 1: ", status, re.MULTILINE)
 
 
 async def test_one_command_restores_every_cell_from_a_surviving_machine(tmp_path):

@@ -10,6 +10,7 @@ from rollex.admin.health import list_admin_ports
 from rollex.cli import provisioning as commands
 from rollex.cli import roles as role_commands
 from rollex.cli import voters as voter_commands
+from rollex.cluster import roles
 from rollex.cluster.config.credentials import load_voter
 from rollex.cluster.config.schema import CELL_ROLES, load_config
 from rollex.cluster.config.writer import update_config_file
@@ -138,6 +139,27 @@ def test_a_cell_that_the_operator_has_stopped_stays_stopped(fleet):
     update_config_file(fleet / "hosts/b/rollex.toml", {"ledger.cell_indexes": [0]})
     commands.add_cell(**CELL, config_path=fleet)
     assert describe_hosts(fleet)["b"] == {"ledger": [0, 2]}
+
+
+def test_the_cells_of_a_host_divide_its_limits(fleet, tmp_path):
+    values = {
+        "cell_index": 1,
+        "data_directory": tmp_path,
+        "gateway.process_count": 2,
+        "gateway.weight_egress_mbit_s": 800,
+        "verifier.core_count": 8,
+        "verifier.max_memory_mb": 4000,
+    }
+    with (
+        mock.patch.object(roles, "run_role"),
+        mock.patch("rollex.gateway.server.GatewayOptions") as gateway_options,
+        mock.patch("rollex.execution.pool.PoolOptions") as pool_options,
+    ):
+        roles.run_gateway_process(load_config(fleet / "hosts/front", values))
+        roles.run_verifier_process(load_config(fleet / "hosts/v", values))
+    gateway, pool = gateway_options.call_args.kwargs, pool_options.call_args.kwargs
+    assert (gateway["port"], gateway["weights"].egress_bytes_per_s) == (7543, 25e6)
+    assert (pool["slot_count"], pool["max_memory_bytes"]) == (4, 2e9)
 
 
 async def test_a_final_exit_stops_only_the_processes_of_its_own_cell(tmp_path):

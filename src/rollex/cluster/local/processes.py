@@ -12,8 +12,6 @@ from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
 
-import msgspec
-
 from rollex.cluster.clients import create_clients
 from rollex.cluster.config.credentials import Credential, load_security
 from rollex.cluster.config.schema import (
@@ -387,7 +385,9 @@ class LocalCluster:
                 format_address(LOOPBACK_HOST, self._ports.reserve_port(p)) for p in ports[:count]
             ]
 
-        replicas, stores, urls = msgspec.structs.astuple(previous) if previous else ([], [], [])
+        replicas = previous.replica_addresses if previous else []
+        stores = previous.store_addresses if previous else []
+        urls = previous.gateway_urls if previous else []
         gateways = [format_address(LOOPBACK_HOST, first_port)] if first_port else []
         previous_gateways = [urlsplit(url).netloc for url in urls if urlsplit(url).port]
         gateways += reserve_addresses(
