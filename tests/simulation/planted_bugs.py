@@ -173,7 +173,9 @@ PLANTED_BUGS = {
     "drop_the_result_of_an_open_call": PlantedBug(
         ClientTable.record_result, "in origin.open_sequences", "in ()"
     ),
-    "dead_learner_opens_a_session": PlantedBug(Command.is_conditional.fget, " | OpenSession", ""),
+    "dead_learner_opens_a_session": PlantedBug(
+        Command.is_conditional.fget, "TYPES)", "TYPES) and type(self) is not OpenSession"
+    ),
     "dead_operator_command_runs": PlantedBug(
         Command.is_conditional.fget, "self.role is Role.OPERATOR or ", ""
     ),
