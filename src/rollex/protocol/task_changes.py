@@ -156,13 +156,13 @@ def compute_change_digests(change: TaskChange, *, has_version: bool) -> tuple[by
 
 def list_setting_paths(change: TaskChange) -> list[str]:
     """Return a name for each value of `change`, at any depth of its tables."""
+    return [*_iterate_paths(_normalize_values(change), "")]
 
-    def list_paths(table: dict[str, Any], prefix: str) -> Iterator[str]:
-        for key, each in table.items():
-            path = f"{prefix}{key!r}"
-            yield from list_paths(each, path) if isinstance(each, dict) else [path]
 
-    return [*list_paths(_normalize_values(change), "")]
+def _iterate_paths(table: dict[str, Any], prefix: str) -> Iterator[str]:
+    for key, each in table.items():
+        path = f"{prefix}{key!r}"
+        yield from _iterate_paths(each, path) if isinstance(each, dict) else [path]
 
 
 def _normalize_values(change: TaskChange) -> dict[str, Any]:
