@@ -31,8 +31,8 @@ from rollex.exchange.cell.state import CellState, Worker
 from rollex.exchange.cell.verification.checks import get_first_vote_queue
 from rollex.exchange.cell.verification.delays import lacks_verifiers
 from rollex.exchange.cell.verification.probation import (
-    compute_audit_headroom,
     compute_probation_capacity,
+    has_audit_headroom,
 )
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.exchange.cell.verification.trust import is_above_floor
@@ -78,7 +78,7 @@ class _Scheduler:
         self._state = state
         self._gateway_id = gateway_id
         self._offer = Offer(state)
-        self._has_audit_headroom = compute_audit_headroom(state) > 0
+        self._has_audit_headroom = has_audit_headroom(state)
         # Each expiry would then reopen its task, whose next sample would expire too.
         self._lacks_verifiers = state.verification.is_behind and lacks_verifiers(state)
         self._is_fleet_unrestricted = self._has_audit_headroom and not (
@@ -137,6 +137,8 @@ class _Scheduler:
                 or count_allowed_leases(state, worker, session) < count
                 or (
                     state.time_ms < scheduling.contended_until_ms
+                    # This test is cheaper, and the next implies it.
+                    and compute_account_capacity(state, worker) < count
                     and count_contended_leases(state, worker) < count
                 )
             ):

@@ -32,10 +32,13 @@ def compute_probation_capacity(state: CellState) -> int:
     return max(0, round(limit) - state.scheduling.probation_lease_count)
 
 
-def compute_audit_headroom(state: CellState) -> float:
-    """Return how many more audits above the floor may be queued."""
-    limit = _count_audits(state, _count_audit_slots(state), state.scheduling.step_duration_ms)
-    return limit - _count_queued(state)
+def has_audit_headroom(state: CellState) -> bool:
+    """Return whether more audits above the floor may be queued."""
+    queued_count, step_ms = _count_queued(state), state.scheduling.step_duration_ms
+    # The first test is cheaper, and implies the second.
+    return queued_count < _MIN_AUDITS_PER_SLOT * state.settings.group_size or (
+        queued_count < _count_audits(state, _count_audit_slots(state), step_ms)
+    )
 
 
 def _count_queued(state: CellState) -> int:
