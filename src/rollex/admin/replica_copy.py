@@ -53,7 +53,7 @@ class ReplicaCopy:
 async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | None) -> ReplicaCopy:
     """The copy has every entry that was committed before the call. None chooses any node.
 
-    A replica never rereads its files, so those of a healthy node may be damaged. If they give no
+    A replica does not repair its files while it runs, so they may be damaged. If they give no
     such copy, the other nodes are tried.
     """
     node = await _wait_for_durable_commits(ledger, node_index)

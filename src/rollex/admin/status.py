@@ -335,6 +335,8 @@ def _list_redundancy_problems(cell: CellStatus) -> Iterator[str]:
     for node_index, node in enumerate(cell.nodes):
         if problem := _describe_missing_copies(node):
             yield f"node {node_index} {problem}"
+        if node is not None and node.file_damage:
+            yield f"node {node_index} has a damaged file ({node.file_damage}); restart it"
 
 
 def _describe_missing_copies(node: NodeStatus | None) -> str | None:

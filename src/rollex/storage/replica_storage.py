@@ -4,13 +4,14 @@ import contextlib
 import logging
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from rollex.consensus.durability import DurableState, Replay, Write
 from rollex.consensus.log import GENERATION_SIZE, Log, Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
+from rollex.storage.framing import FRAME_HEADER_BYTES, iterate_frames
 from rollex.storage.locks import lock_directory
 from rollex.storage.marker import MarkerFile
 from rollex.storage.missing_files import (
@@ -19,7 +20,7 @@ from rollex.storage.missing_files import (
     check_same_directory,
 )
 from rollex.storage.snapshot_files import SnapshotFiles
-from rollex.storage.unreadable_files import report_unreadable
+from rollex.storage.unreadable_files import read_optional_file, report_unreadable
 from rollex.storage.write_ahead_log import WriteAheadLog
 
 _LEDGER_ID_BYTES = 8
@@ -127,6 +128,25 @@ class ReplicaStorage:
     def check_directory(self) -> None:
         """Raise if another directory has taken this one's path. Any thread may call it."""
         check_same_directory(self._directory, self._directory_status)
+
+    def verify_files(self) -> Iterator[int]:
+        """Reread the log and the snapshot, and yield the size of each part. Any thread may call it.
+
+        Raise `CorruptDataError` or `UnreadableFileError` for a file that a restart would need.
+        """
+        for path, end_offset in self._log.map_end_offsets().items():
+            frames = iterate_frames(read_optional_file(path, end_offset) or b"")
+            valid_bytes = sum(FRAME_HEADER_BYTES + len(body) for body in frames)
+            if valid_bytes < end_offset and path in self._log.map_end_offsets():
+                raise CorruptDataError(f"offset {valid_bytes} of {path} fails its checksum")
+            yield end_offset
+        snapshot = self._snapshot
+        try:
+            for chunk_index in range(snapshot.chunk_count):
+                yield len(self.snapshots.read_chunk(snapshot, chunk_index))
+        except CorruptDataError:
+            if snapshot == self._snapshot:
+                raise
 
     def close(self) -> None:
         self._log.close()

@@ -182,6 +182,8 @@ class NodeStatus(Struct, frozen=True):
     apply_delay_ms: int = 0
     # The ledger time of the last committed entry.
     commit_time_ms: int = 0
+    # The log or snapshot file that it could not reread, and why. It serves from memory meanwhile.
+    file_damage: str | None = None
 
     def describe_waiting_reason(self) -> str | None:
         """Return `waiting_reason` with the figures that change too often to be logged."""

@@ -7,14 +7,18 @@ from pathlib import Path
 
 from rollex.consensus.durability import DurableState
 from rollex.consensus.node import Node
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
 from rollex.storage.store_marker import StoreMarker
+from rollex.storage.unreadable_files import UnreadableFileError
 
 CHECK_INTERVAL_S = 0.5
 # The node is not in service until its store's repair is recorded.
 UNRECORDED_CHECK_INTERVAL_S = 0.1
+# The rate at which the log and the snapshot are reread, and the time between two passes.
+SCRUB_BYTES_PER_S = 4e6
+SCRUB_INTERVAL_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -25,6 +29,8 @@ class NodeDirectories:
     ) -> None:
         # False while a restart would still count the store's directory as lost.
         self.is_repair_recorded = store_marker is None
+        # What the last pass of `run_scrubs` has found.
+        self.file_damage: str | None = None
         self._storage = storage
         self._marker = store_marker
         self._generation_path = generation_path
@@ -56,6 +62,21 @@ class NodeDirectories:
                 await asyncio.to_thread(self._check_directories, node.recovery is None)
             is_recorded = self.is_repair_recorded
             await asyncio.sleep(CHECK_INTERVAL_S if is_recorded else UNRECORDED_CHECK_INTERVAL_S)
+
+    async def run_scrubs(self) -> None:
+        """Nothing else rereads the files before a backup or a restart needs them."""
+        while True:
+            await asyncio.sleep(SCRUB_INTERVAL_S)
+            sizes = self._storage.verify_files()
+            try:
+                while (size := await asyncio.to_thread(next, sizes, None)) is not None:
+                    await asyncio.sleep(size / SCRUB_BYTES_PER_S)
+            except (CorruptDataError, UnreadableFileError) as error:
+                if self.file_damage is None:
+                    _logger.error("%s; restart this node, which then repairs its files", error)
+                self.file_damage = str(error)
+            else:
+                self.file_damage = None
 
     def _check_directories(self, has_recovered: bool) -> None:
         self._storage.check_directory()

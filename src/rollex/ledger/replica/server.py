@@ -284,6 +284,7 @@ class _Replica:
                 self._tasks.create_task(self._compare_checksums())
                 self._tasks.create_task(self._compare_client_links())
                 self._tasks.create_task(self._directories.run_checks(self._node))
+                self._tasks.create_task(self._directories.run_scrubs())
                 if self._root_barrier is not None:
                     self._tasks.create_task(self._root_barrier.run(self._admit_call))
                     self._tasks.create_task(self._compare_root_links())
@@ -553,6 +554,7 @@ class _Replica:
             peer_round_trip_s=self._peers.round_trip_s,
             recovery_epoch=log.find_recovery_epoch(),
             lost_blob_count=self._core.lost_blob_count,
+            file_damage=self._directories.file_damage,
             is_disk_intact=state.is_disk_intact
             and self._directories.is_repair_recorded
             and not (node.recovery and node.recovery.may_be_rolled_back),
