@@ -268,6 +268,8 @@ class Harness:
             self.state.scheduling.groups[group_id].opened_at_ms -= 10_000
         offer_times = self.state.scheduling.offer_times
         offer_times[:] = [(time_ms - 10_000, group_id) for time_ms, group_id in offer_times]
+        if self.state.scheduling.last_retry_at_ms is not None:
+            self.state.scheduling.last_retry_at_ms -= 10_000
 
     def get_sample_state(self, lease):
         return self.state.samples[lease.sample_id].state

@@ -5,7 +5,6 @@ import pytest
 from rollex.protocol import commands
 from rollex.protocol.messages import WaitReason
 from tests.support.exchange import Harness, check_invariants
-from tests.support.known_issues import mark_known_issue
 
 
 def deliver_all_tasks(harness, volunteer):
@@ -109,7 +108,6 @@ def test_groups_that_wait_for_their_offer_hide_no_offered_group(is_drawn):
     check_invariants(harness.state)
 
 
-@mark_known_issue("a reopened task becomes overdue, and free for any key, while it is queued")
 def test_backlog_of_reopened_tasks_does_not_pass_one_to_a_new_key():
     harness = Harness()
     decoy_holder, holder, receiver, honest = (harness.add_volunteer() for _ in range(4))
@@ -122,3 +120,45 @@ def test_backlog_of_reopened_tasks_does_not_pass_one_to_a_new_key():
         harness.advance_time(1)
         honest.submit_samples(1)
     assert lease.task_id not in {each.task_id for each in receiver.request_grant(64).leases}
+
+
+def create_retry_queue(**settings):
+    """Return the IDs of 20 overdue tasks, of which one session has been taking one a second."""
+    harness = Harness(**settings)
+    holder, retrier = harness.add_volunteer(), harness.add_volunteer()
+    retrier.submit_samples(4)
+    leases = holder.request_grant(20).leases
+    for lease in leases:
+        holder.release(lease)
+    for _ in range(12):
+        harness.advance_time(1)
+        retrier.submit_samples(1)
+    return harness, retrier, {lease.task_id for lease in leases}
+
+
+def count_retries(grant, task_ids):
+    return sum(lease.task_id in task_ids for lease in grant.leases)
+
+
+def test_queued_tasks_cost_one_delivery_each():
+    harness, retrier, task_ids = create_retry_queue()
+    credit = harness.state.scheduling.sessions[retrier.session_id].delivery_credit
+    grant = retrier.request_grant(8)
+    assert (len(grant.leases), count_retries(grant, task_ids)) == (8, credit)
+
+
+def test_any_session_gets_queued_tasks_once_the_retries_stop():
+    harness, _, task_ids = create_retry_queue()
+    harness.advance_time(5)
+    assert count_retries(harness.add_volunteer().request_grant(4), task_ids) == 4
+
+
+@pytest.mark.parametrize("delivered_count", [0, 1, 2])
+def test_earlier_deliveries_suffice_if_an_overdue_step_admits_no_new_task(delivered_count):
+    harness, _, task_ids = create_retry_queue(max_batch_samples=16)
+    scheduling, reconnected = harness.state.scheduling, harness.add_volunteer()
+    harness.state.workers[reconnected.worker_id].acknowledged_count = delivered_count
+    scheduling.task_limit, scheduling.training_ms = scheduling.unfinished_task_count, 60_000
+    assert not reconnected.request_grant(2).leases
+    scheduling.step_duration_ms = 6000
+    assert count_retries(reconnected.request_grant(2), task_ids) == delivered_count

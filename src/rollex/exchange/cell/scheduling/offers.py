@@ -10,7 +10,7 @@ from rollex.exchange.cell.scheduling.losses import list_retryable_tasks
 from rollex.exchange.cell.scheduling.placement import Pool, compute_pool_size
 from rollex.exchange.cell.scheduling.reservations import reserve_first_tokens
 from rollex.exchange.cell.scheduling.state import Group, Session
-from rollex.exchange.cell.scheduling.task_limit import can_open_probe_group
+from rollex.exchange.cell.scheduling.task_limit import can_open_probe_group, is_step_overdue
 from rollex.exchange.cell.scheduling.tasks import (
     can_run_group,
     has_sets_without_tools,
@@ -90,7 +90,7 @@ class Offer:
 
     def lease_overdue_tasks(self, count: int) -> int:
         for group in self.overdue_groups:
-            if count:
+            if count and group.open_task_ids and self._is_suitable(group):
                 count -= self._lease_from(group, count)
         return count
 
@@ -161,6 +161,8 @@ class Offer:
         if group.failed_accounts_by_task:
             task_ids = list_retryable_tasks(state, group, worker.account) or open_ids
         task_ids = task_ids[: self._share if self._share < limit else limit]
+        if group.avoided_worker_id is not None and task_ids and self._session.delivery_credit:
+            state.scheduling.last_retry_at_ms = state.time_ms
         for task_id in task_ids:
             sample = create_sample(state, worker, group, task_id, self._version)
             take_open_task(state, group, task_id, sample.sample_id)
@@ -181,12 +183,13 @@ class Offer:
         """Return whether the session should finish a task of `group` well inside the window."""
         state, session = self._state, self._session
         if group.avoided_worker_id is not None:
-            if group.opened_at_ms <= _compute_overdue_time_ms(state):
+            is_overdue = group.opened_at_ms <= _compute_overdue_time_ms(state)
+            if is_overdue and not _must_wait_for_credit(state, session):
                 return True
             # Not after a timeout: the worker may still reveal the lost lease's sample.
             if state.scheduling.online_worker_count == 1 and group.reported_failures:
                 return True
-            if not _can_retry_group(state, session, group, is_drawn):
+            if not _can_retry_group(state, session, group, is_drawn or is_overdue):
                 return False
         token_budget = session.tokens_per_ms * self._available_ms
         return (
@@ -212,8 +215,22 @@ def update_unassignable_tasks(state: CellState) -> None:
 
 
 def _compute_overdue_time_ms(state: CellState) -> int:
-    """Any session gets a group that has been offered since this time."""
+    """A group that has been offered since this time no longer waits for the best session."""
     return state.time_ms - min(_MAX_MATCHING_WAIT_MS, state.scheduling.step_duration_ms)
+
+
+def _must_wait_for_credit(state: CellState, session: Session) -> bool:
+    """Return whether the overdue groups are only queued for sessions that deliver.
+
+    Other sessions get new tasks meanwhile. If there are none and the step is overdue, a worker's
+    earlier deliveries suffice, so that a few slow sessions cannot keep a reconnected fleet idle.
+    """
+    retry_at_ms = state.scheduling.last_retry_at_ms
+    if retry_at_ms is None or retry_at_ms <= _compute_overdue_time_ms(state):
+        return False
+    worker = state.workers[session.worker_id]
+    is_proven = len(session.leases) < worker.acknowledged_count and is_reliable(worker)
+    return not (is_proven and is_step_overdue(state) and find_admission_block(state))
 
 
 def _can_retry_group(state: CellState, session: Session, group: Group, is_drawn: bool) -> bool:

@@ -267,3 +267,5 @@ class SchedulingState(Struct):
     next_deadline_scan_ms: int = 0
     # The acknowledged samples that were not sealed when the open step began.
     initial_unsealed_count: int = 0
+    # When a session with a delivery credit last took a reopened task, if one has.
+    last_retry_at_ms: int | None = None
