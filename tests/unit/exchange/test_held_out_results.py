@@ -7,6 +7,7 @@ import pytest
 from rollex.dashboard import timeline
 from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.cell import held_out
+from rollex.exchange.cell.scheduling.reclamation import reclaim_leases
 from rollex.exchange.root.artifacts import find_route
 from rollex.protocol.commands import AddBan
 from rollex.protocol.errors import RefusedError
@@ -118,6 +119,21 @@ def test_a_training_sample_is_stale_beside_a_held_out_set():
     for lease in leases:
         is_held_out = lease.problem_index < 500
         assert (harness.get_sample_state(lease) is SampleState.LEASED) == is_held_out
+
+
+@pytest.mark.parametrize(
+    ("is_held_out", "duration_s", "is_reclaimed"),
+    [(False, 3, True), (True, 3, False), (True, 9, True)],
+)
+def test_a_borrowed_lease_is_reclaimed_later(is_held_out, duration_s, is_reclaimed):
+    harness = Harness(problem_sets=SETS if is_held_out else ())
+    holder, requester = harness.add_volunteer(), harness.add_volunteer()
+    harness.state.scheduling.mean_lease_ms = 1000.0
+    for _ in range(8):
+        holder.take_lease()
+    harness.advance_time(duration_s)
+    session = harness.state.scheduling.sessions[requester.session_id]
+    assert reclaim_leases(harness.state, session, 1) == is_reclaimed
 
 
 def test_a_backup_ends_a_slow_sample():

@@ -53,6 +53,8 @@ def reclaim_leases(
         holder = state.workers[sample.worker_id]
         if is_borrowed := (
             holder.account != requester.account
+            # A retry that wins the race would replace a held-out set's long answers by short ones.
+            and (_is_very_late(state, sample) or not state.is_fresh_held_out(sample))
             and (holder.probation_remaining > 0 or not only_newcomers)
             and is_borrowing(state, holder)
         ):
@@ -67,11 +69,15 @@ def reclaim_leases(
     return reclaimed_count
 
 
+def _is_very_late(state: CellState, sample: Sample) -> bool:
+    blocking_ms = max(_BLOCKING_FACTOR * state.scheduling.mean_lease_ms, _MIN_BLOCKING_MS)
+    return state.time_ms - sample.leased_at_ms >= blocking_ms
+
+
 def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bool:
     """Requires `_needs_every_task`."""
-    blocking_ms = max(_BLOCKING_FACTOR * state.scheduling.mean_lease_ms, _MIN_BLOCKING_MS)
     return (
-        state.time_ms - sample.leased_at_ms >= blocking_ms
+        _is_very_late(state, sample)
         and sample.repeated_sample_id is None
         and sample.worker_id != requester.worker_id
         # Otherwise keys that never deliver could pass the task among themselves.
