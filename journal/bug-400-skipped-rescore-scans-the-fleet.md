@@ -2,7 +2,7 @@
 
 **Found by** a developer who added a second verifier host and slow rescores to the state machine's benchmark. No release had it.
 
-**How it showed.** With 40,000 workers, and one rescore in 2,000 timing out once, ticks took 62 µs a sample instead of 21, and a sample 164 µs instead of 123.
+**How it showed.** With 40,000 workers, and one rescore in 2,000 timing out once, ticks took 52 µs a sample instead of 18, and a sample 142 µs instead of 107.
 An offline verifier host has the same effect.
 
 **Cause.** The [fix of 267](bug-267-offline-host-stops-training.md) compares a worker's share of skipped rescores with that of all online workers.
