@@ -10,8 +10,16 @@
 
 **Rejected.** Filtering before the cut, without new state. After a gateway's loss, each demand would scan thousands of waiting groups.
 
-**Still open.** The tester's script still shows the bug, by a second way. The decoys are 200 tasks, which 12 workers need a minute for. After 5 s every group is overdue, and any key may take it. Keeping newcomers out while eligible workers drain the queue would let one slow key keep a fleet off the tasks of a lost gateway, so that was not done.
+**A second way.** The tester's script still showed the bug. The decoys are 200 tasks, which 12 workers need a minute for. After 5 s every group was overdue, and any key could take it.
 
-**Cost.** One heap entry for each reopening. A state of format 6 gets its heap when it is opened.
+The 5 s exist for a fleet without delivery credits. So an overdue task now needs a credit as long as a session with one has taken a reopened task in the last 5 s. Other sessions get new tasks meanwhile.
+If none is admitted and the step is overdue, a reliable worker may instead hold as many leases as it has ever delivered samples. Otherwise one slow key could keep a reconnected fleet off the tasks of a lost gateway.
+The script's third key gets 0 of 6, in 2 of 2 runs.
 
-**Test.** `test_groups_that_wait_for_their_offer_hide_no_offered_group`, and the expected failure `test_backlog_of_reopened_tasks_does_not_pass_one_to_a_new_key`.
+**What failed.** My first version let any key in while the step was overdue and admission was blocked. The third key's own demand blocks admission in a small cell, and it got 4 of 6.
+
+**What remains.** In that state, a colluder with a history of deliveries can take as many tasks from the head of the queue.
+
+**Cost.** One heap entry for each reopening. A state of format 6 gets its heap when it is opened. While a queue drains at the task limit, a worker that has never delivered gets no task.
+
+**Tests.** `tests/unit/exchange/test_open_step_progress.py`, from `test_groups_that_wait_for_their_offer_hide_no_offered_group` on.
