@@ -53,6 +53,9 @@ def draw_config(world: World, node_index: int) -> Config:
 class _ObservedApplier(Applier):
     """Records, apart from the core's own count, which state each query has read."""
 
+    # Simulated time is fast, and the oracle compares whole states.
+    checksum_round_ms = 60_000
+
     def __init__(self, feed: BlobFeed) -> None:
         super().__init__(feed, read_clock=lambda: 0.0)
         self.applied_index = 0

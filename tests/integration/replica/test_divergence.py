@@ -1,6 +1,7 @@
 """A replica whose state differs from its peers' stops answering."""
 
 import contextlib
+import re
 
 import pytest
 
@@ -42,7 +43,8 @@ async def test_the_replica_that_differs_stops_until_its_directory_is_replaced(le
     await replace_states(ledger, [7, 8, 7])
     ledger.start(*NODE_INDEXES)
     status = await ledger.wait_for_status(1, lambda status: status.role == "diverged")
-    assert f"both other nodes' at log index {100 * CHECKSUM_INTERVAL}" in status.waiting_reason
+    log_index = int(re.search(r"both other nodes' at log index (\d+)", status.waiting_reason)[1])
+    assert 0 <= 100 * CHECKSUM_INTERVAL - log_index < 5
     assert await get_acknowledged_count(ledger) == 7
 
     await ledger.stop(1)

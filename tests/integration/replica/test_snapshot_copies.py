@@ -4,10 +4,13 @@ import logging
 
 import pytest
 
-from rollex.ledger.replica import applier, snapshots
+from rollex.ledger.replica import applier, quarantine, snapshots
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.peers import Peers
+from rollex.storage.disk import Disk
+from tests.support.replicas import TIMEOUT_S
 from tests.support.stores import NODE_INDEXES
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -69,3 +72,20 @@ async def test_leader_forks_while_no_checksum_confirms_a_snapshot(
         await ledger.wait_for_status(index, lambda s: s.snapshot_index)
     assert leader_forks
     assert "copied the snapshot" not in caplog.text
+
+
+async def test_leader_replaces_a_copied_snapshot_once_a_peer_has_diverged(
+    ledger, leader_forks, monkeypatch, caplog
+):
+    monkeypatch.setattr(snapshots, "MAX_SNAPSHOT_DEFERRAL", 10**6)
+    caplog.set_level(logging.INFO, snapshots.__name__)
+    await ledger.write_invites(100)
+    await wait_until(lambda: "copied the snapshot" in caplog.text, TIMEOUT_S)
+    _, *follower_indexes = await ledger.list_nodes()
+    leader_forks.clear()
+    await ledger.stop(follower_indexes[0])
+    quarantine.write_quarantine_reason(
+        ledger.options[follower_indexes[0]].directory, Disk(), "test"
+    )
+    ledger.start(follower_indexes[0])
+    await wait_until(lambda: leader_forks, TIMEOUT_S)

@@ -16,9 +16,17 @@ def compute_checksums(changed_index):
     return {number: compute_state_checksum(state, number) for number in numbers}
 
 
-@mark_known_issue("a checksum covers only a few records of a large table")
 def test_state_with_a_flipped_bit_in_one_record_is_not_confirmed():
     comparison = ChecksumComparison()
     comparison.add_own_checksums(compute_checksums(changed_index=BLOB_COUNT // 2))
     comparison.compare_with_peers({1: compute_checksums(changed_index=None)})
     assert comparison.disputed_index is not None
+
+
+@mark_known_issue("one later checksum confirms a snapshot, although it covers one window")
+def test_snapshot_with_a_flipped_bit_is_not_confirmed_before_its_record_is_compared():
+    comparison, snapshot_index = ChecksumComparison(), 1
+    own_checksums = compute_checksums(changed_index=BLOB_COUNT // 2)
+    comparison.add_own_checksums({2: own_checksums[2]})
+    comparison.compare_with_peers({1: compute_checksums(changed_index=None)})
+    assert comparison.confirmed_index < snapshot_index

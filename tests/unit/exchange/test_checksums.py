@@ -55,3 +55,19 @@ def test_successive_rounds_cover_every_element(position):
     digest = digests[int(position * len(digests))]
     changed.cell.blobs.pinned.get_shard(digest)[digest] += 1
     assert not have_equal_checksums(state, changed)
+
+
+@pytest.mark.parametrize("position", [0, 0.37, 0.999])
+def test_one_pass_covers_every_record_of_a_large_table(position):
+    states, record_count = [Exchange().state, Exchange().state], 40_000
+    for state in states:
+        state.cell.leaderboard = {f"account {index}": 0 for index in range(record_count)}
+    states[1].cell.leaderboard[f"account {int(position * record_count)}"] = 1
+    assert not have_equal_checksums(*states, round_count=32)
+
+
+def test_checksum_ignores_the_types_that_a_snapshot_changes():
+    states = [Exchange().state, Exchange().state]
+    for state, values in zip(states, ([1, None, (2, 0.5)], [1.0, None, [2.0, 0.5]]), strict=True):
+        state.cell.remote_token_counts = values * 1000
+    assert have_equal_checksums(*states, round_count=32)

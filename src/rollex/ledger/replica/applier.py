@@ -29,7 +29,7 @@ from rollex.protocol.envelopes import (
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import Query, RunPosition, decode_query
 
-# The replicas compare their states at the log indexes that are multiples of this.
+# The replicas compare their counters at the log indexes that are multiples of this.
 CHECKSUM_INTERVAL = 256
 
 _logger = logging.getLogger(__name__)
@@ -96,6 +96,9 @@ class Report(Struct, array_like=True):
 class Applier:
     """Any exception is fatal, since the state may then differ from the other replicas'."""
 
+    # An entry that takes ledger time past a multiple of this gets a checksum with records.
+    checksum_round_ms = 250
+
     def __init__(self, feed: BlobFeed, read_clock: Callable[[], float]) -> None:
         self.exchange = Exchange()
         self._feed = feed
@@ -132,11 +135,16 @@ class Applier:
         results, apply_time_s, checksums = [], 0.0, {}
         state = self.exchange.state
         for index, entry in enumerate(job.entries, job.previous_index + 1):
-            started_at = self._read_clock()
+            started_at, last_round = (
+                self._read_clock(),
+                state.cell.time_ms // self.checksum_round_ms,
+            )
             results.append(self._apply_entry(entry, job.needs_results))
             apply_time_s += self._read_clock() - started_at
-            if index % CHECKSUM_INTERVAL == 0:
-                checksums[index] = compute_state_checksum(state, index // CHECKSUM_INTERVAL)
+            if (round_number := state.cell.time_ms // self.checksum_round_ms) != last_round:
+                checksums[index] = compute_state_checksum(state, round_number)
+            elif index % CHECKSUM_INTERVAL == 0:
+                checksums[index] = compute_state_checksum(state, None)
         return results, apply_time_s, checksums
 
     def _apply_entry(self, entry: Entry, needs_result: bool) -> Result | None:

@@ -2,7 +2,7 @@
 
 from rollex.protocol.errors import RollexError
 
-KEPT_CHECKSUM_COUNT = 64
+KEPT_CHECKSUM_COUNT = 128
 
 # By log index.
 Checksums = dict[int, bytes]

@@ -90,6 +90,7 @@ class Snapshots:
         self._executor = executor
         self._min_interval_bytes = min_interval_bytes
         self._corrupt_snapshot: Snapshot | None = None
+        self._copied_snapshot: Snapshot | None = None
         self._stored_at, self._duration_s, self._pause_factor = time.monotonic(), 0.0, 1.0
         self._is_peer_lagging = False
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
@@ -140,10 +141,15 @@ class Snapshots:
     async def watch_peers(self) -> None:
         while True:
             await asyncio.sleep(_PEER_POLL_INTERVAL_S)
+            statuses = await self._peers.list_statuses(CALL_TIMEOUT_S)
             self._is_peer_lagging = any(
                 status.role == "recovering" or status.apply_delay_ms >= SKIP_LAG_MS
-                for status in await self._peers.list_statuses(CALL_TIMEOUT_S)
+                for status in statuses
             )
+            has_diverged_peer = any(status.role == "diverged" for status in statuses)
+            if has_diverged_peer and self._copied_snapshot == self._state.log.snapshot:
+                # It may be that peer's, and have its error.
+                self._corrupt_snapshot = self._copied_snapshot
 
     async def _update_snapshot(self) -> None:
         core, leader = self._core, self._core.node.leader
@@ -204,6 +210,7 @@ class Snapshots:
                 _logger.debug("cannot copy the snapshot of node %d: %r", status.node_index, error)
                 continue
             await self._store_snapshot(snapshot, chunks, time.monotonic())
+            self._copied_snapshot = log.snapshot
             _logger.info("copied the snapshot at index %d from node %d", index, status.node_index)
             return True
         return False
