@@ -9,7 +9,8 @@ from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.cell import held_out
 from rollex.exchange.cell.scheduling.reclamation import reclaim_leases
 from rollex.exchange.root.artifacts import find_route
-from rollex.protocol.commands import AddBan
+from rollex.protocol.cells import CellReport
+from rollex.protocol.commands import AddBan, ReportCell
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import MAX_LAG
 from rollex.protocol.queries import GetRun
@@ -61,6 +62,19 @@ def test_a_ban_removes_recent_samples_from_the_chart(monkeypatch, recent_count, 
     assert (totals.held_out_counts, totals.held_out_reward_sums) == ({"test": 10}, {"test": 0})
     points = timeline.build_held_out_series(harness.state.batches.history)["test"]
     assert [mean for _, mean in points] == expected_means
+
+
+def test_a_ban_in_another_cell_removes_the_samples_from_before_a_move():
+    harness = Harness(problem_sets=SETS)
+    volunteer = harness.add_volunteer()
+    volunteer.submit_samples(4)
+    harness.add_volunteer().submit_samples(1)
+    harness.rescore_all()
+    ban_keys = {0: harness.state.workers[volunteer.worker_id].public_key}
+    report = CellReport(1, series=harness.state.run_series, ban_keys=ban_keys)
+    for _ in range(2):
+        harness.apply(ReportCell(report, []))
+        assert harness.state.totals.held_out_counts == {"test": 1}
 
 
 def test_a_slow_sample_counts():
