@@ -45,3 +45,19 @@ Eight recorded histories were too few. In 3 of 200 more from 0.4.0, with varied 
 replayed state and the migrated one had equal contents but different checksums. A ban now pins its weights after its audits'
 payloads, which orders one dict differently, and Python's `==` ignores that. Replicas sort that dict at the first entry under
 the new rules, and all 200 agree.
+
+## One window over all records
+
+The windows above had 32 records of a table in eight rounds, so a pass took days ([bug 249](bug-249-memory-error-spreads.md)). Each round now takes one window of up to 2,048 records
+from all tables in a row, and handles each field of its records as a column, with no loop in Python. On a state of 183 MB and 1.2 million records:
+
+| Checksum | Mean, maximum (ms) | A pass |
+|---|---|---|
+| A window of each table in every eighth round | 1.9, 4.6 | Days |
+| Counters and lengths only, every 256 entries | 0.3, 0.5 | |
+| One window, every 250 ms of ledger time | 3.8, 15 | 256 s |
+
+At 1,200 entries a second that is 1.7% of an applier's core, where it was 0.9%. Rounds follow ledger time, because an idle ledger needs 25 s for 256 entries.
+
+Not built: hashing each window's encoded bytes would be about four times faster, but needs a decoding to normalize floats, which takes that gain back.
+A digest of the whole state in a snapshot's child needs all three nodes to fork at one index, and a leader's fork costs its clients seconds.
