@@ -36,7 +36,9 @@ A snapshot was taken as often as its child's time fitted in 5%: every 11 s with 
 That was a fifth of a follower's applier, and each node wrote four times as many bytes of snapshots as of log. The share is now 2%, so by calculation there are 60% fewer. A restart applies up to 2.5 times as much log.
 
 I first kept 5% while a peer is down, so that its rebuild would start from a new snapshot. But the slowest acknowledgements come in just that period, from the two remaining disks.
-So 5% now applies only while a peer recovers or lags, and that peer skips to the newer snapshot. Each pause varies by ±25% at random, since all followers of all cells used to fork together.
+So 5% now applies only while a peer lags, and that peer skips to the newer snapshot.
+On real machines an emptied node still began 50 s behind, and needed 55 s to catch up: the next snapshot came after 27 s, by way of the leader, and saved too little.
+A node now takes one within a second of seeing a peer recover, and that peer copies it directly. I have not measured that at full size. Each pause varies by ±25% at random, since all followers of all cells used to fork together.
 
 ## Transfers between equal machines
 

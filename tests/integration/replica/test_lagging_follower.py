@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import msgspec
 import pytest
@@ -102,3 +103,23 @@ async def test_store_that_cannot_delete_stops_taking_samples(ledger, monkeypatch
         return await put_sample(ledger, paused_index) is None
 
     await poll_until(is_put_refused, TIMEOUT_S)
+
+
+async def test_emptied_node_causes_a_snapshot_that_would_be_too_expensive_otherwise(
+    ledger, monkeypatch
+):
+    monkeypatch.setattr(snapshots, "MIN_EARLY_SNAPSHOT_PAUSE_S", 0)
+    monkeypatch.setattr(snapshots, "EARLY_SNAPSHOT_LOG_BYTES", 2000)
+    for name in "MAX_EARLY_SNAPSHOT_TIME_SHARE", "MAX_NEEDED_SNAPSHOT_TIME_SHARE":
+        monkeypatch.setattr(snapshots, name, 1e-9)
+    _, emptied_index, follower_index = await ledger.list_nodes()
+    first_status = await ledger.wait_for_status(follower_index, lambda s: s.snapshot_index)
+    await ledger.stop(emptied_index)
+    shutil.rmtree(ledger.options[emptied_index].directory)
+    await ledger.write_invites(100)
+    # Without its store, the node stays in recovery.
+    ledger.start(emptied_index)
+    ledger.tasks[emptied_index][1].cancel()
+    await ledger.wait_for_status(
+        follower_index, lambda status: status.snapshot_index > first_status.commit_index + 50
+    )

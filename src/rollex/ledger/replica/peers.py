@@ -96,11 +96,6 @@ class Peers:
         replies = await self._call_peers(Method.GET_NODE_STATUS, _status_decoder, timeout_s)
         return [status for status, _ in replies]
 
-    async def fetch_status(self, peer_index: int) -> NodeStatus:
-        client = self._clients[peer_index]
-        reply = await client.call(Method.GET_NODE_STATUS, timeout_s=CALL_TIMEOUT_S)
-        return decode_message(_status_decoder, reply)
-
     async def fetch_checksums(self) -> dict[int, Checksums]:
         replies = await self._call_peers(Method.GET_CHECKSUMS, _checksums_decoder, CALL_TIMEOUT_S)
         self.round_trip_s = min((duration_s for _, duration_s in replies), default=None)

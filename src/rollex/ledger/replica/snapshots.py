@@ -3,7 +3,7 @@
 Copy-on-write then saturates an applier with a large state for seconds. Only the leader's delays
 clients, so a leader copies a follower's snapshot instead (journal/step-end.md).
 
-A follower whose applier lags copies the leader's, and skips the entries before it. That bounds its
+A follower whose applier lags copies a peer's, and skips the entries before it. That bounds its
 log and its store's garbage, while it goes on confirming entries.
 """
 
@@ -42,7 +42,7 @@ EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
 MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 # Of the time that the child runs. Page faults in the applier cost twice as much again.
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.02
-# While a peer recovers or lags, and could skip to a newer snapshot.
+# While a peer lags, and could skip to a newer snapshot.
 MAX_NEEDED_SNAPSHOT_TIME_SHARE = 0.05
 # Each pause is multiplied by a random factor, so that replicas do not fork together.
 _PAUSE_FACTOR_RANGE = (0.75, 1.25)
@@ -58,7 +58,7 @@ MIN_SKIPPED_SHARE = 0.1
 _CHUNK_PAUSE_FACTOR = 2
 _COPY_RETRY_INTERVAL_S = 1.0
 _COPY_TIMEOUT_S = 30.0
-_PEER_POLL_INTERVAL_S = 2.0
+_PEER_POLL_INTERVAL_S = 1.0
 
 _chunk_request_decoder = msgspec.msgpack.Decoder(tuple[Natural, bool])
 _logger = logging.getLogger(__name__)
@@ -139,13 +139,16 @@ class Snapshots:
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def watch_peers(self) -> None:
+        was_peer_recovering = False
         while True:
             await asyncio.sleep(_PEER_POLL_INTERVAL_S)
             statuses = await self._peers.list_statuses(CALL_TIMEOUT_S)
-            self._is_peer_lagging = any(
-                status.role == "recovering" or status.apply_delay_ms >= SKIP_LAG_MS
-                for status in statuses
-            )
+            self._is_peer_lagging = any(status.apply_delay_ms >= SKIP_LAG_MS for status in statuses)
+            is_peer_recovering = any(status.role == "recovering" for status in statuses)
+            if is_peer_recovering and not was_peer_recovering:
+                # The next snapshot is worth any cost, since that peer starts from the last one.
+                self._duration_s = 0.0
+            was_peer_recovering = is_peer_recovering
             has_diverged_peer = any(status.role == "diverged" for status in statuses)
             if has_diverged_peer and self._copied_snapshot == self._state.log.snapshot:
                 # It may be that peer's, and have its error.
@@ -216,29 +219,34 @@ class Snapshots:
         return False
 
     async def _skip_entries(self) -> bool:
-        """Adopt the leader's snapshot if this node lags far behind it, and return whether so."""
-        state, jobs, follower = self._state, self._core.jobs, self._core.node.follower
+        """Adopt a peer's snapshot if this follower lags far behind it, and return whether so."""
+        state, jobs = self._state, self._core.jobs
         lag_ms = max(state.apply_lag_ms, jobs.apply_delay_ms)
-        if follower is None or lag_ms < SKIP_LAG_MS or time.monotonic() < self._next_skip_at:
+        is_lagging = self._core.node.follower is not None and lag_ms >= SKIP_LAG_MS
+        if not is_lagging or time.monotonic() < self._next_skip_at:
             return False
         self._next_skip_at = time.monotonic() + _COPY_RETRY_INTERVAL_S
+        statuses = await self._peers.list_statuses(CALL_TIMEOUT_S)
+        # Of equal snapshots, a follower's leaves the leader's link to replication.
+        status = max(statuses, key=lambda s: (s.snapshot_index, s.role != "leader"), default=None)
+        log, first_index = state.log, max(state.log.snapshot.index, jobs.sent_index)
+        if (
+            status is None
+            or not first_index < (index := status.snapshot_index) <= state.commit_index
+        ):
+            return False
+        if log.count_bytes(first_index, index) < MIN_SKIPPED_SHARE * status.snapshot_bytes:
+            return False
+        snapshot = log.describe_snapshot(index)
         try:
-            status = await self._peers.fetch_status(follower.leader_index)
-            log, index = state.log, status.snapshot_index
-            first_index = max(log.snapshot.index, jobs.sent_index)
-            if not first_index < index <= state.commit_index:
-                return False
-            if log.count_bytes(first_index, index) < MIN_SKIPPED_SHARE * status.snapshot_bytes:
-                return False
-            snapshot = log.describe_snapshot(index)
             chunks = await self._fetch_chunks(
                 status.node_index, snapshot, allows_unconfirmed=lag_ms >= UNCONFIRMED_SKIP_LAG_MS
             )
         except (RefusedError, UnavailableError) as error:
-            _logger.debug("cannot copy the leader's snapshot: %r", error)
+            _logger.debug("cannot copy the snapshot of node %d: %r", status.node_index, error)
             return False
         await self._store_snapshot(snapshot, chunks, time.monotonic())
-        self._core.jobs.restore_snapshot(snapshot, chunks)
+        jobs.restore_snapshot(snapshot, chunks)
         _logger.warning("the applier lags by %d ms, and skips to index %d", lag_ms, index)
         return True
 
