@@ -7,11 +7,12 @@ import pytest
 
 from rollex.ledger.client import blobs, store_connection
 from rollex.ledger.client.blobs import BlobClient
-from rollex.ledger.client.store_connection import ReplyCallback, StoreConnection
+from rollex.ledger.client.store_connection import ReplyCallback, StoreConnection, StoreMethod
 from rollex.protocol.blobs import Receipt
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.storage.blob_batch import COUNT, encode_batch
 from rollex.transport.client import LinkActivity
+from rollex.transport.server import RpcServer
 from tests.simulation.world import World
 from tests.support.stores import SECURITY, listen_silently
 from tests.support.virtual_time import VirtualLoop
@@ -39,16 +40,28 @@ async def test_put_that_is_cancelled_as_its_receipts_arrive_is_cancelled(
     assert len(callbacks) == 3
 
 
-async def test_put_is_not_repeated_at_once_to_a_store_that_refuses_it(monkeypatch) -> None:
-    delays_s = []
-    refusal = RefusedError(Reason.UNAVAILABLE, "the store has not registered")
-    monkeypatch.setattr(StoreConnection, "start_put", lambda *arguments: arguments[2](refusal))
-    monkeypatch.setattr(blobs._Put, "_send_later", lambda *arguments: delays_s.append(arguments[1]))
-    with contextlib.closing(BlobClient(["127.0.0.1:1"] * 3, SECURITY)) as client:
-        put = asyncio.create_task(client.put_blobs([b"data"]))
-        await asyncio.sleep(0)
-        put.cancel()
-    assert delays_s == [blobs.MAX_RETRY_DELAY_S] * 3
+@pytest.mark.parametrize(
+    ("reason", "expected_counts"), [(Reason.UNAVAILABLE, [1, 1, 2]), (Reason.FORBIDDEN, [1, 2, 3])]
+)
+async def test_store_that_refuses_all_puts_gets_none_for_a_pause(
+    monkeypatch, reason, expected_counts
+) -> None:
+    clock, requests, counts, replies = SimpleNamespace(now_s=0.0), [], [], asyncio.Queue()
+    monkeypatch.setattr(store_connection, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+
+    def refuse_put(request):
+        requests.append(request)
+        raise RefusedError(reason, "refused")
+
+    with contextlib.closing(RpcServer(SECURITY, {StoreMethod.PUT: refuse_put})) as server:
+        address = await server.listen("127.0.0.1:0")
+        with contextlib.closing(StoreConnection(address, SECURITY)) as store:
+            for share in (0, 0.9, 1.1):
+                clock.now_s = share * store_connection.REFUSAL_PAUSE_S
+                store.start_put([b"batch"], replies.put_nowait)
+                assert (await replies.get()).reason is reason
+                counts.append(len(requests))
+    assert counts == expected_counts
 
 
 def count_store_reads(monkeypatch, latencies_s, *, round_count, concurrent_count):

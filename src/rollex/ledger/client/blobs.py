@@ -319,10 +319,7 @@ class _Put:
             if not store.is_connected:
                 self._disconnected_stores.add(store)
                 self._finish_put()
-            # A store that refuses has received the whole batch, and would again at each retry.
-            is_refused = isinstance(error, RefusedError)
-            delay_s = MAX_RETRY_DELAY_S if is_refused else self._backoff.draw_delay()
-            self._send_later(delay_s, store, receipts)
+            self._send_later(self._backoff.draw_delay(), store, receipts)
             return
         if receipts[0].incarnation != receipts[-1].incarnation:
             self.send_batch(store, [])

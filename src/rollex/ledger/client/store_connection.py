@@ -17,7 +17,7 @@ from typing import cast
 
 import msgspec
 
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.storage.blob_batch import COUNT, Blob, decode_batch, decode_count, encode_entries
 from rollex.storage.blob_ranges import BlobRange, encode_range_request
 from rollex.transport.client import RpcClient
@@ -31,6 +31,8 @@ MAX_UNANSWERED_BYTES = 32 * 2**20
 # exceed what it answers in `MAX_BACKLOG_S`. Its repair and the log then have the rest of its link.
 SLOW_LATENCY_S = 0.25
 MAX_BACKLOG_S = 1.0
+# A store receives a whole put before it refuses it, so it then gets none for this long.
+REFUSAL_PAUSE_S = 0.25
 SILENCE_TIMEOUT_S = 4.0
 # A call expires once its connection has made no progress for the minimum, plus a multiple of the
 # mean latency, plus the time to send the request. Late replies still raise the mean, so a slow
@@ -86,6 +88,9 @@ class StoreConnection:
         # Unlike `_mean_latency_s`, it omits probes, whose latency does not depend on bandwidth.
         self.mean_read_latency_s = 0.0
         self._last_call_at = 0.0
+        # The latest refusal of a put that would apply to any other, and the end of its pause.
+        self._refusal: RefusedError | None = None
+        self._paused_until = -math.inf
         # The latest `started_at` of any call that was answered.
         self._answered_start_at = 0.0
         # One timer for all calls, which is set while there are any.
@@ -123,7 +128,9 @@ class StoreConnection:
 
         `is_obsolete` returns whether the caller has stopped waiting for the reply.
         """
-        if self._unanswered_bytes > MAX_UNANSWERED_BYTES or self._has_backlog():
+        if self._refusal is not None and time.monotonic() < self._paused_until:
+            on_reply(RefusedError(self._refusal.reason, self._refusal.detail))
+        elif self._unanswered_bytes > MAX_UNANSWERED_BYTES or self._has_backlog():
             detail = f"{self._unanswered_bytes} bytes are unanswered"
             on_reply(UnavailableError(f"{self.address}: {detail}"))
         else:
@@ -241,6 +248,13 @@ class StoreConnection:
     ) -> None:
         if call := self._calls.pop(future, None):
             self._unanswered_bytes -= call.byte_count
+            if (
+                call.method == StoreMethod.PUT
+                and isinstance(reply, RefusedError)
+                and reply.reason in (Reason.UNAVAILABLE, Reason.RATE_LIMITED)
+            ):
+                self._refusal = RefusedError(reply.reason, reply.detail)
+                self._paused_until = time.monotonic() + REFUSAL_PAUSE_S
             call.on_reply(reply)
 
     def _set_expiry_timer(self, delay_s: float) -> None:
