@@ -12,6 +12,8 @@ CELL_INTERVAL_S = 0.0015
 # The interval is proportional to the cell's sample rate, up to this interval at this rate.
 FULL_LOAD_INTERVAL_S, FULL_LOAD_SAMPLES_PER_S = 0.06, 3600
 RATE_TIME_CONSTANT_S = 2.0
+# Each bundle has a fixed cost in the applier, so small ones are limited to this rate in a cell.
+MAX_SMALL_BUNDLES_PER_S = 1000
 
 
 class WriteInterval:
@@ -27,6 +29,10 @@ class WriteInterval:
         load = min(1.0, self._cell_samples_per_s / FULL_LOAD_SAMPLES_PER_S)
         min_duration_s = max(MIN_INTERVAL_S, self._process_count * CELL_INTERVAL_S)
         return max(min_duration_s, load * FULL_LOAD_INTERVAL_S)
+
+    @property
+    def samples_per_small_bundle(self) -> int:
+        return max(1, math.ceil(self._cell_samples_per_s / MAX_SMALL_BUNDLES_PER_S))
 
     def record_write(self, sample_count: int, now_s: float) -> None:
         self._cell_samples_per_s *= math.exp((self._written_at_s - now_s) / RATE_TIME_CONSTANT_S)

@@ -159,6 +159,8 @@ class BundleResult(Struct, tag=True, array_like=True, gc=False):
     refusals: dict[int, Refusal]
     # Of the reveals whose samples were already acknowledged.
     repeated_indexes: tuple[int, ...] = ()
+    # Set while released payloads in pinned bundles take disk space that the cell needs.
+    needs_small_bundles: bool = False
 
 
 class ReleaseLeases(_Operation):

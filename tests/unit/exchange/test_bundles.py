@@ -7,7 +7,7 @@ from rollex.exchange.cell.scheduling import admission
 from rollex.protocol.pages import decode_page, drop_payload_locations, encode_page
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import Harness, check_invariants, create_bundle
 from tests.support.stores import create_sample
 
 TOKEN_COUNT, PAYLOAD_BYTES = 1000, 8000
@@ -96,3 +96,23 @@ def test_claimed_samples_count_as_free_space_up_to_a_quarter(
     state.blobs.unused_bytes = 18 * 10**6
     monkeypatch.setattr(admission, "count_available_bytes", lambda _state: free_mb * 1e6)
     assert -admission.count_excess_waiting_samples(state) == pytest.approx(expected_limit_mb)
+
+
+@pytest.mark.parametrize(
+    ("disk_limit_mb", "released_count", "is_expected"),
+    [(1, 15, True), (1, 1, False), (100, 15, False), (None, 15, False)],
+)
+def test_gateways_are_asked_for_small_bundles_while_released_payloads_take_needed_space(
+    disk_limit_mb, released_count, is_expected
+):
+    harness = Harness(retention=RetentionSettings(disk_limit_mb=disk_limit_mb))
+    volunteer = harness.add_volunteer()
+    *leases, last_lease = [volunteer.take_lease() for _ in range(STEP_SAMPLE_COUNT + 1)]
+    reveals = [volunteer.create_reveal(lease, token_count=4000) for lease in leases]
+    assert not harness.reveal_bundle(reveals)
+    harness.verify_all()
+    assert len(harness.consume(max_count=released_count)) == released_count
+    harness.publish()
+    harness.advance_time()
+    result = harness.apply_operation(create_bundle([volunteer.create_reveal(last_lease)]))
+    assert result.needs_small_bundles is is_expected

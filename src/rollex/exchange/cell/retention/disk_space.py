@@ -11,6 +11,8 @@ from rollex.protocol.settings import RunSettings
 
 # Records are never deleted, so the archiver reduces them beyond this share.
 RECORD_SHARE_OF_BLOBS = 0.25
+# Beyond this share, the released payloads of pinned bundles make gateways write smaller bundles.
+_UNUSED_SHARE_OF_BLOBS = 1 / 16
 # Each batch moves `mean_consumed_size` by this weight per sample, of which it measures so many.
 _SIZE_WEIGHT, _MEASURED_SAMPLE_COUNT = 1 / 512, 64
 # New samples may be this much larger than the consumed ones before a step's estimate ignores it.
@@ -27,6 +29,15 @@ def count_free_bytes(state: CellState) -> float:
     files = state.retention.file_use
     reserved_bytes = max(0, files.reserved_bytes + files.growth_bytes - files.upload_bytes)
     return _count_unused_bytes(state) - reserved_bytes
+
+
+def needs_small_bundles(state: CellState) -> bool:
+    """A bundle stays until its last payload is released, so a smaller one is freed sooner."""
+    limit_bytes = get_blob_limit_bytes(state.settings)
+    return (
+        state.blobs.unused_bytes > _UNUSED_SHARE_OF_BLOBS * limit_bytes
+        and count_free_bytes(state) < limit_bytes / 2
+    )
 
 
 def count_available_bytes(state: CellState) -> float:
