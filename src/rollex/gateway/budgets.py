@@ -15,6 +15,9 @@ _MAX_IDLE_UNITS = 100.0
 # A commit, a reveal, a new demand and their retries.
 _UNITS_PER_LEASE = 6
 _MAX_UNITS = 10_000.0
+# Reserved segments have a bucket of their own, since a worker's need follows its leases.
+_BASE_SEGMENTS_PER_SECOND, _SEGMENTS_PER_LEASE_SECOND = 320, 8
+_SEGMENT_BURST_S = 5.0
 
 
 class MessageBudget:
@@ -22,6 +25,7 @@ class MessageBudget:
 
     __slots__ = (
         "_last_lease_id",
+        "_segments_paid_at",
         "_uncommitted_ids",
         "last_spent_at",
         "unit_count",
@@ -32,6 +36,7 @@ class MessageBudget:
         # No frame is read while this is below 1.
         self.unit_count = _MAX_IDLE_UNITS
         self._last_lease_id = 0
+        self._segments_paid_at = 0.0
         self._uncommitted_ids: dict[int, bool] = {}
 
     async def wait_for_refill(self) -> None:
@@ -47,6 +52,14 @@ class MessageBudget:
         self.unit_count -= count
         self.last_spent_at = now
         return now
+
+    def take_segments(self, count: int) -> float:
+        """Spend `count` segments and return 0, or return the seconds until that is possible."""
+        if (now := time.monotonic()) < self._segments_paid_at:
+            return self._segments_paid_at - now
+        rate = _BASE_SEGMENTS_PER_SECOND + _SEGMENTS_PER_LEASE_SECOND * len(self._uncommitted_ids)
+        self._segments_paid_at = max(self._segments_paid_at, now - _SEGMENT_BURST_S) + count / rate
+        return 0.0
 
     def add_lease_units(self, sample_ids: Iterable[int]) -> None:
         """Add units for leases that the ledger has confirmed, once for each."""

@@ -262,6 +262,13 @@ class DemandTracker:
     def _serve_new_demand(self) -> None:
         if self._request_count or not self._has_new_demand or self._channel.is_closed:
             return
+        if self._reservations and (
+            delay_s := self._channel.budget.take_segments(self._demand.count_segments())
+        ):
+            # Later demands repeat these, and replace them. Commits and reveals do not wait.
+            self._request_count += 1
+            asyncio.get_running_loop().call_later(delay_s, self._end_delay)
+            return
         self._has_new_demand = False
         demand, updater, count = self._demand, self._updater, self._count_leases_in_turn()
         reservations, self._reservations = self._reservations, []
@@ -282,6 +289,10 @@ class DemandTracker:
             self._submit_request(request, reservations, is_reply=True)
         else:
             self._send_grant(Grant([], [], None, demand.version), is_turn=False, is_reply=True)
+
+    def _end_delay(self) -> None:
+        self._request_count -= 1
+        self._serve_new_demand()
 
     def _count_leases_in_turn(self) -> int:
         """Return the demand's count, or 0 if it has to wait for a probe or a later heartbeat."""

@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeAlias
 from prometheus_client import Histogram
 
 from rollex.gateway.calls import CallTracker
-from rollex.gateway.overload import MAX_LAG_S
+from rollex.gateway.overload import MAX_LAG_S, SlownessDetector
 from rollex.gateway.queue_delay import QueueDelayMeter
 from rollex.gateway.reveal_window import RevealWindow
 from rollex.gateway.write_interval import WriteInterval
@@ -113,6 +113,7 @@ class IntakeQueue:
         self.command_count = 0
         # As the ledger last gave them.
         self.cell_latency_s, self.apply_delay_s, self.min_context_version = 0.0, 0.0, 0
+        self.slowness = SlownessDetector()
         self.ledger_calls = CallTracker(_STAGE_SECONDS.labels("ledger"))
         self.store_calls = CallTracker(_STAGE_SECONDS.labels("store"))
 
@@ -138,6 +139,9 @@ class IntakeQueue:
             self._slow_measurement_count += 1
         if latency_s is None:
             return None
+        # During an outage, the cell's latency is out of date.
+        if self._latency_meter.get_stall_s(now) < _UNREACHABLE_AFTER_S:
+            self.slowness.record_measurement(latency_s, self.cell_latency_s, wait_s, loop_lag_s)
         stage = IntakeStage.LEDGER
         if loop_lag_s > MAX_LAG_S:
             stage = IntakeStage.GATEWAYS

@@ -25,8 +25,33 @@ MIN_WORKER_LIMIT = 32
 RETRY_AFTER_S = 30
 WINDOW_S = 5.0
 _SAMPLE_INTERVAL_S = 0.1
+# A process is slow while its reveals take this much longer than twice the cell's, and it has a lag
+# or a backlog. Without those it may only be far from the ledger.
+_SLOW_MARGIN_S, _SLOW_LAG_S, _SLOW_WAIT_S = 0.1, 0.005, 0.1
+# After this many more slow measurements than others, it keeps this share of its workers.
+_SLOW_MEASUREMENT_COUNT, _SLOW_LIMIT_FACTOR = 10, 0.75
 # A pause of the process delays only one timer, which then cannot be the median.
 _MIN_SAMPLE_COUNT = 3
+
+
+class SlownessDetector:
+    """Tells a process that is slower than the cell's others, which can then take its workers."""
+
+    def __init__(self) -> None:
+        self._score = 0
+
+    def record_measurement(
+        self, latency_s: float, cell_latency_s: float, wait_s: float, lag_s: float
+    ) -> None:
+        is_loaded = lag_s > _SLOW_LAG_S or wait_s > _SLOW_WAIT_S
+        is_slow = is_loaded and latency_s > 2 * cell_latency_s + _SLOW_MARGIN_S
+        self._score = min(max(0, self._score + (1 if is_slow else -1)), _SLOW_MEASUREMENT_COUNT)
+
+    def take_verdict(self) -> bool:
+        """Return whether the process is slow. It must then stay so to get that verdict again."""
+        if is_slow := self._score >= _SLOW_MEASUREMENT_COUNT - 1:
+            self._score = _SLOW_MEASUREMENT_COUNT // 2
+        return is_slow
 
 
 async def measure_sustained_lag_s(limit: float, worker_count: int) -> float:
@@ -54,9 +79,13 @@ async def measure_loop_lag_s() -> float:
     return statistics.median_low(lags_s)
 
 
-def compute_worker_limit(limit: float, worker_count: int, lag_s: float) -> float:
+def compute_worker_limit(
+    limit: float, worker_count: int, lag_s: float, *, is_slow: bool = False
+) -> float:
     """Return the limit that follows `limit`. It is infinite until the first overload."""
     factor = math.sqrt(_TARGET_LAG_S / lag_s) if lag_s > 0 else math.inf
     if lag_s > MAX_LAG_S:
         return max(MIN_WORKER_LIMIT, worker_count * max(factor, _MIN_LIMIT_FACTOR))
+    if is_slow:
+        return max(MIN_WORKER_LIMIT, worker_count * _SLOW_LIMIT_FACTOR)
     return limit * min(max(factor, 1.0), _MAX_LIMIT_FACTOR)

@@ -318,13 +318,16 @@ class _Gateway:
         while True:
             lag_s = await measure_sustained_lag_s(self._worker_limit, len(self._attached))
             count, previous_limit = len(self._attached), self._worker_limit
-            limit = self._worker_limit = compute_worker_limit(previous_limit, count, lag_s)
+            is_slow = self._intake.slowness.take_verdict() and len(self._options.gateway_urls) > 1
+            limit = compute_worker_limit(previous_limit, count, lag_s, is_slow=is_slow)
+            self._worker_limit = limit
             if limit >= min(count, previous_limit):
                 continue
             logger.warning(
-                "overloaded: the event loop lags by %.2f s, so this process keeps only %d of its "
-                "%d workers; add gateways or gateway processes",
+                "overloaded: the event loop lags by %.2f s%s, so this process keeps only %d of "
+                "its %d workers; add gateways or gateway processes",
                 lag_s,
+                ", and other processes acknowledge much sooner" if is_slow else "",
                 math.ceil(limit),
                 count,
             )

@@ -132,9 +132,6 @@ async def serve_worker(
             case Commit() | Reveal():
                 submissions.handle_request(message)
             case Demand():
-                if message.reservations:
-                    cost = message.count_segments() / SAMPLE_IDS_PER_UNIT
-                    channel.budget.spend_units(cost)
                 demands.update_demand(message)
                 if channel.last_received_at >= recipient.due_at and intake.is_ledger_reachable:
                     context.credit_reporter.queue_report(recipient)

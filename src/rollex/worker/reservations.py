@@ -228,9 +228,15 @@ class Reserver:
             counts = (count_tokens(each.job.reservations) - count for each, count in partial)
             return min(counts, default=math.inf)
 
-        extended = partial
-        if count_tokens_ahead() > margin_count:
-            extended = [pair for pair in partial if pair[0].job.reservations[-1].version < version]
+        # Leases that will be due soon share the demand. Extending all would cost n² segments.
+        is_due = count_tokens_ahead() <= margin_count
+        due_count = (margin_count + target_count) / 2 if is_due else -math.inf
+        extended = [
+            (each, count)
+            for each, count in partial
+            if each.job.reservations[-1].version < version
+            or count_tokens(each.job.reservations) - count <= due_count
+        ]
         old_count = progress.tokens_per_s * max(0.0, self._switch_at - now)
         added_count = max(target_count, old_count + target_count - margin_count)
         for assignment, count in extended:

@@ -59,6 +59,23 @@ async def test_overloaded_gateway_refuses_excess_workers_until_it_recovers(monke
         await attach_worker(cluster, await http.ws_connect(url))
 
 
+async def test_gateway_that_is_slower_than_the_others_sends_workers_away(monkeypatch):
+    lags_s = asyncio.Queue()
+    monkeypatch.setattr(overload, "measure_loop_lag_s", lags_s.get)
+    monkeypatch.setattr(overload, "MIN_WORKER_LIMIT", 2)
+    monkeypatch.setattr(overload.SlownessDetector, "take_verdict", lambda _: True)
+    async with open_memory_cluster(2) as cluster, aiohttp.ClientSession() as http:
+        for url in cluster.urls:
+            await cluster.stop_gateway(url)
+        await cluster.start_gateway(cluster.urls[0], advertised_urls=cluster.urls)
+        sockets = [await http.ws_connect(cluster.urls[0] + SESSION_PATH) for _ in range(4)]
+        for session_id, socket in enumerate(sockets, start=2):
+            await attach_worker(cluster, socket, session_id=session_id)
+        lags_s.put_nowait(0.01)
+        assert (await receive_refusal(sockets[3])).reason is Reason.UNAVAILABLE
+        await exchange_message(sockets[2], Ping(), Pong)
+
+
 @pytest.mark.parametrize("is_sustained", [False, True])
 async def test_one_pause_is_no_overload(monkeypatch, is_sustained):
     monkeypatch.setattr(overload, "WINDOW_S", 0)

@@ -25,6 +25,7 @@ class Connection:
     def __init__(self, updater, volunteer):
         self.volunteer, self.grants, self.refusals, self.last_sample_id = volunteer, [], [], 0
         channel = Mock(is_closed=False, send_message=self.grants.append)
+        channel.budget.take_segments.return_value = 0.0
         identifiers = volunteer.worker_id, volunteer.session_id
         self.tracker = HarnessTracker(
             *identifiers, channel, updater, WaitingLists(), self.refusals.append

@@ -6,16 +6,18 @@ import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec import Struct
 
-from rollex.gateway.budgets import SAMPLE_IDS_PER_UNIT, MessageBudget
+from rollex.gateway.budgets import MessageBudget
+from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.intake import REPEAT, IntakeQueue
 from rollex.protocol.errors import Reason
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
-from rollex.protocol.messages import Refusal
-from rollex.worker.gateway_policy import Action
-from tests.support.known_issues import mark_known_issue
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.messages import Demand, Refusal, Reservation
+from rollex.protocol.segments import Segment
+from rollex.worker.reservations import Horizon, Reserver
 from tests.support.waiting import wait_until
-from tests.unit.worker.test_gateway_policy import Host
+from tests.unit.gateway.test_demands import create_mock_updater
 
 
 @pytest.fixture
@@ -38,6 +40,16 @@ async def run_intake(ledger, blobs):
     finally:
         task.cancel()
         await asyncio.wait([task])
+
+
+class Job(Struct):
+    sample_id: int
+    reservations: tuple
+
+
+def create_assignment(sample_id, reserved_count):
+    lease = Mock(sample_id=sample_id, token_count=reserved_count)
+    return Mock(lease=lease, job=Job(sample_id, (Segment(0, reserved_count),)), max_tokens=1000)
 
 
 def submit_reveals(intake, count):
@@ -90,22 +102,37 @@ async def test_backlog_uses_concurrent_writes():
         await wait_until(lambda: blobs.put_blobs.call_count == 8)
 
 
-@mark_known_issue("the message budget does not grow with the leases that a worker holds")
-def test_budget_covers_the_reservations_of_a_large_batch(advance_clock):
+@pytest.mark.parametrize("lease_count", [256, MAX_LEASES_PER_SESSION])
+def test_budget_covers_the_reservations_of_a_large_batch(advance_clock, lease_count):
     # Near a switch, all leases of two segments are extended in each of these demands.
-    lease_count, demands_per_s, budget = 256, 3, MessageBudget()
+    demands_per_s, budget = 3, MessageBudget()
     budget.add_lease_units(range(1, lease_count + 1))
     for _ in range(60 * demands_per_s):
         advance_clock(1 / demands_per_s)
-        budget.spend_units(1 + 2 * lease_count / SAMPLE_IDS_PER_UNIT)
+        budget.spend_units(1)
+        assert budget.take_segments(2 * lease_count) == 0
     assert budget.unit_count >= 1
 
 
-@mark_known_issue("only silence or an outage of the ledger makes a worker leave its gateway")
-def test_worker_leaves_a_gateway_that_answers_every_request_late():
-    host, actions = Host(), []
-    for _ in range(60):
-        host.oldest_request_time, host.now = host.now, host.now + 9
-        actions += host.report_silence(0)
-        host.policy.handle_grant(host.now)
-    assert Action.DIAL in actions
+async def test_reservations_beyond_the_budget_are_delayed_and_merged():
+    channel, updater = Mock(is_closed=False, budget=MessageBudget()), create_mock_updater()
+    tracker = DemandTracker(1, 1, channel, updater, WaitingLists(), Mock())
+    channel.budget.take_segments(5 * 320 + 160)
+    for token_count in (10, 20):
+        reservation = Reservation(1, (Segment(0, token_count),))
+        tracker.update_demand(Demand(0, 0, 0, reservations=[reservation]))
+    extensions = updater.join_operation.return_value.extensions
+    await wait_until(lambda: extensions)
+    assert extensions == [(1, 1, reservation.segments)]
+
+
+def test_worker_extends_only_the_leases_that_are_nearly_due():
+    token_counts = {1: 95, 2: 0}
+    progress = Mock(tokens_per_s=30, estimate_token_count=token_counts.get)
+    reserver = Reserver(Mock(progress=progress, slot_count=2))
+    reserver.forecast.compute_horizon = lambda *_: Horizon(margin_s=1, target_s=4)
+    running = [create_assignment(sample_id, reserved_count=100) for sample_id in token_counts]
+    for assignment in running:
+        reserver.add_lease(assignment)
+    reserver.extend_leases(running, version=0, latency_s=0, now=0)
+    assert [each.sample_id for each in reserver.list_requests()] == [1]

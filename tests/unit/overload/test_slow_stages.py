@@ -115,3 +115,23 @@ def test_reveals_that_go_stale_in_a_gateway_are_charged_to_nobody():
         assert cell.harness.state.totals.lost_lease_counts["aged_out"] > CAPACITY * LEASE_S
         assert_nobody_is_charged(cell)
         assert cell.run_for(3 * STEP_S).trained_rate >= 0.9 * CAPACITY
+
+
+@pytest.mark.parametrize("fault", ["one gateway", "all gateways", "stores", "outage", "distance"])
+def test_gateway_sends_workers_away_only_if_the_others_are_faster(fault):
+    with run_cell(1.5 * CAPACITY, LEASE_S, STEP_S, gateway_count=3, slot_count=4) as cell:
+        cell.run_for(STEP_S)
+        for gateway in cell.gateways[: {"one gateway": 1, "all gateways": 3}.get(fault, 0)]:
+            gateway.link.rate = 0.25 * CAPACITY
+        if fault == "stores":
+            cell.stages[IntakeStage.STORES].rate = 0.75 * CAPACITY
+        elif fault == "outage":
+            cell.stages[IntakeStage.LEDGER].stall(3 * STEP_S)
+        elif fault == "distance":
+            cell.gateways[0].link.latency_ms = 300
+        slow_indexes = set()
+        for _ in range(5):
+            cell.run_for(STEP_S)
+            verdicts = [gateway.intake.slowness.take_verdict() for gateway in cell.gateways]
+            slow_indexes |= {index for index, is_slow in enumerate(verdicts) if is_slow}
+        assert slow_indexes == ({0} if fault == "one gateway" else set())
