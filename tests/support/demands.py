@@ -40,7 +40,7 @@ class HarnessUpdater(SessionUpdater):
     `HarnessTracker` applies each request at once, unless `is_paused` is set.
     """
 
-    is_shedding_leases, is_ledger_reachable, excess_latency_s = False, True, 0.0
+    is_shedding_leases, is_ledger_reachable = False, True
 
     def __init__(self, harness):
         super().__init__(self, lambda: harness.time_ms / 1000)

@@ -39,9 +39,6 @@ _ARRIVAL_TURN_INTERVAL = 8
 _RECENT_DELIVERY_COUNT = 1024
 # A demand may ask for far more leases than it gets, and must not delay the next turn by that.
 _MAX_DELIVERIES_PER_TURN = 4
-# Under the intake budget, a process with more than its part of the backlog leaves leases to the
-# others, at a rate that would remove the excess in this time. It also stops its probes.
-_BALANCING_S, _MAX_PROBING_EXCESS_S = 10.0, 0.2
 
 
 class WaitingList:
@@ -85,13 +82,13 @@ class AdmissionList(WaitingList):
         super().__init__()
         self.deliverers: deque[DemandTracker] = deque(maxlen=_RECENT_DELIVERY_COUNT)
         # The deliveries for which no waiting demand has asked for a lease yet.
-        self._delivery_credit = 0.0
+        self._delivery_credit = 0
 
-    def record_delivery(self, deliverer: "DemandTracker", excess_latency_s: float) -> None:
+    def record_delivery(self, deliverer: "DemandTracker") -> None:
         """Under the intake budget a delivery pays for a lease, which probes would find too late."""
         self.deliverers.append(deliverer)
         if self.reason is WaitReason.SERVERS_BUSY and self.trackers:
-            self._delivery_credit += _BALANCING_S / (_BALANCING_S + excess_latency_s)
+            self._delivery_credit += 1
             if self._delivery_credit > 0:
                 self._delivery_credit -= next(iter(self.trackers)).request_leases()
 
@@ -222,7 +219,7 @@ class DemandTracker:
 
     def record_delivery(self, token_count: int) -> None:
         self.meter.record_delivery(token_count)
-        self._waiting_lists.admission.record_delivery(self, self._updater.excess_latency_s)
+        self._waiting_lists.admission.record_delivery(self)
 
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
@@ -240,9 +237,6 @@ class DemandTracker:
             self.close()
             return True
         if self._waiting_list is None or self._updater.is_shedding_leases:
-            return False
-        is_budgeted = self._waiting_list.reason is WaitReason.SERVERS_BUSY
-        if is_budgeted and self._updater.excess_latency_s > _MAX_PROBING_EXCESS_S:
             return False
         # A renewal in progress does not delay the turn: the ledger applies the two in order.
         is_served: asyncio.Future[bool] = asyncio.get_running_loop().create_future()

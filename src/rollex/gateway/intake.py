@@ -106,8 +106,6 @@ class IntakeQueue:
         self._wait_meter, self._latency_meter = QueueDelayMeter(), QueueDelayMeter()
         self._waiting_reveals: deque[_PendingReveal] = deque()
         self._slow_measurement_count = 0
-        # By how much this process's latency exceeded the cell's at the last measurement.
-        self.excess_latency_s = 0.0
         self._payload_bytes = 0
         self._write_limit_bytes: float = _MAX_BYTES_PER_WRITE
         self._is_submitting_in_order = False
@@ -135,7 +133,6 @@ class IntakeQueue:
         """Return the reveals' delays since the last call, or None if there was no reveal."""
         latency_s = self._latency_meter.measure_delay_s(now := _get_loop_time())
         wait_s = max(self._wait_meter.measure_delay_s(now) or 0.0, loop_lag_s)
-        self.excess_latency_s = max(0.0, min(wait_s, (latency_s or 0.0) - self.cell_latency_s))
         if wait_s < 2 * self.cell_latency_s + _SHEDDING_DELAY_S:
             self._slow_measurement_count = 0
         elif self._latency_meter.get_stall_s(now) < _SHEDDING_DELAY_S:

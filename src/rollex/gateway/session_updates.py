@@ -76,10 +76,6 @@ class SessionUpdater:
         return self._intake.is_shedding_leases
 
     @property
-    def excess_latency_s(self) -> float:
-        return self._intake.excess_latency_s
-
-    @property
     def is_ledger_reachable(self) -> bool:
         return self._intake.is_ledger_reachable
 
