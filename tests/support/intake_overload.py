@@ -6,6 +6,7 @@ Each stage is a FIFO server with a rate in samples a second, which a test may ch
 import asyncio
 import contextlib
 import math
+import random
 from collections import deque
 from functools import partial
 from types import SimpleNamespace
@@ -190,6 +191,8 @@ class Cell:
 
 @contextlib.contextmanager
 def run_cell(*arguments, **options):
+    # The gateways' draws use the global generator.
+    random.seed(0)
     cell = Cell(*arguments, **options)
     clock = SimpleNamespace(monotonic=cell.gateways[0].loop.time)
     with patch.object(calls, "time", clock), patch.object(intake, "time", clock):

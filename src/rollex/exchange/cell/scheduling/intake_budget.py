@@ -21,7 +21,7 @@ _MAX_LATENCY_MS, _LATENCY_TRIAL_MS = 700, 120_000
 _START_AFTER_MS = 2000
 _STALL_TIMEOUT_MS = 2000
 # A queue that lasts for this share of a step is a standing one, and not a publication's burst.
-_STANDING_STEP_SHARE, _MAX_STANDING_MS = 2 / 3, 20_000
+_STANDING_STEP_SHARE, _MAX_STANDING_MS = 0.5, 15_000
 # A queue of this delay is drained like a standing one.
 _MAX_BURST_DELAY_MS = 1500
 # In each lease duration, the outstanding leases fall by the length of a standing queue, up to this
@@ -186,7 +186,10 @@ def _merge_gateway_delays(state: CellState) -> IntakeDelay:
     if not reports:
         return IntakeDelay(0, 0, IntakeStage.LEDGER)
     median = reports[(len(reports) - 1) // 2]
-    limit_ms = _MAX_DELAY_RATIO * median.latency_ms
+    limit_ms, budget = _MAX_DELAY_RATIO * median.latency_ms, state.scheduling.intake
+    if budget.max_sample_id is not None and budget.stage is IntakeStage.GATEWAYS:
+        # Each process is a bottleneck of its own, so the backlog moves from one to another.
+        median, limit_ms = reports[-1], reports[-1].latency_ms
     return IntakeDelay(
         sum(min(each.latency_ms, limit_ms) for each in reports) // len(reports),
         sum(min(each.wait_ms, limit_ms) for each in reports) // len(reports),
