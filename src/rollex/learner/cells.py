@@ -141,9 +141,8 @@ class MultiCellSupply:
         aborts = (
             link.reopen_part(preparations[link].request, part) for link, part in parts.items()
         )
-        claimed_ids = [*chain(*await asyncio.gather(*aborts))]
-        await self.wait_for_cells()
-        return WithdrawnBatch(index, BatchContents([], {}), claimed_ids)
+        claimed_ids, _ = await asyncio.gather(asyncio.gather(*aborts), self.wait_for_cells())
+        return WithdrawnBatch(index, BatchContents([], {}), [*chain(*claimed_ids)])
 
     async def replay_batch(self, batch: CommittedBatch, positions: range) -> ReplayedSamples:
         parts = [await self._links[index].get_batch(batch.batch_id) for index in batch.cell_indexes]
