@@ -32,6 +32,8 @@ CHECKPOINT_UPLOAD_S = 0.003
 # Near its end, each step of the history before time 0 takes this share of the next one's time.
 _HISTORY_PACE_RATIO = 0.4
 _HISTORY_CHECKPOINT_STEPS = 16
+# `step_interval_s` ends with the publication, so it includes the computation of the new weights.
+_UPDATE_SHARE_OF_STEP = 0.01
 
 
 class BenchLearner:
@@ -112,9 +114,13 @@ class BenchLearner:
         while True:
             interval_s = self._workload.get_step_interval_s(self._get_run_time_s())
             gradient = await self._compute_gradient(interval_s)
-            if self._options.claim_mode is ClaimMode.PER_STEP and not self._client.is_replaying:
-                await asyncio.sleep(self._sealed_at + interval_s - time.monotonic())
+            is_timed = (
+                self._options.claim_mode is ClaimMode.PER_STEP and not self._client.is_replaying
+            )
+            trained_at = self._sealed_at + interval_s * is_timed
+            await asyncio.sleep(trained_at - _UPDATE_SHARE_OF_STEP * interval_s - time.monotonic())
             weights = await self._take_step(weights, gradient)
+            await asyncio.sleep(trained_at - time.monotonic())
             await self._publish_weights(weights)
 
     async def _publish_sealed_samples(self) -> None:
