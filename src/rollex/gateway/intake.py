@@ -108,6 +108,7 @@ class IntakeQueue:
         self._slow_measurement_count = 0
         self._payload_bytes = 0
         self._write_limit_bytes: float = _MAX_BYTES_PER_WRITE
+        self._needs_small_bundles = False
         self._is_submitting_in_order = False
         # An operation may be changed until this changes.
         self.command_count = 0
@@ -211,10 +212,12 @@ class IntakeQueue:
             reveals = reveals[count:]
 
     async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
-        """Write them as one bundle, except each retry: a refused payload stays with its bundle."""
+        """Write each retry as its own bundle: a refused payload stays with its bundle."""
         bundles = [[reveal] for reveal in reveals if reveal.is_retry]
-        if len(bundles) < len(reveals):
-            bundles.append([reveal for reveal in reveals if not reveal.is_retry])
+        others, count = [reveal for reveal in reveals if not reveal.is_retry], len(reveals)
+        if self._needs_small_bundles:
+            count = self._write_interval.samples_per_small_bundle
+        bundles += [others[start : start + count] for start in range(0, len(others), count)]
         blobs = [b"".join([reveal.payload for reveal in bundle]) for bundle in bundles]
         digests = [
             compute_digest(blob) if len(bundle) > 1 else bundle[0].sample.payload_digest
@@ -232,6 +235,8 @@ class IntakeQueue:
             commands.add_item((operation, partial(self._finish_bundle, bundle)), is_urgent=True)
 
     def _finish_bundle(self, reveals: list[_PendingReveal], result: OperationResult) -> None:
+        if isinstance(result, BundleResult):
+            self._needs_small_bundles = result.needs_small_bundles
         if isinstance(result, Refusal) and result.reason is Reason.INVALID_RECEIPT:
             # A store restarted, or the receipt expired during an outage.
             for reveal in reveals:

@@ -152,3 +152,23 @@ async def test_writes_shrink_while_they_are_slow_and_recover_afterwards(monkeypa
         assert max(sizes) == 512 * 1024
     finally:
         task.cancel()
+
+
+async def test_write_is_split_into_small_bundles_while_the_ledger_asks_for_that():
+    bundle_sizes, results, needs_small_bundles = [], asyncio.Queue(), False
+
+    async def submit(command):
+        bundle_sizes.extend(len(bundle.reveals) for bundle in command.operations)
+        return [BundleResult({}, (), needs_small_bundles)] * len(command.operations)
+
+    intake = IntakeQueue(SimpleNamespace(submit=submit), SimpleNamespace(put_blobs=put_blobs))
+    task = asyncio.create_task(intake.run())
+    try:
+        for needs_small_bundles in (False, True, False, False):  # noqa: B007
+            for index in range(3):
+                reveal = RevealSample(index, COMMIT, b"salt", bytes(32), 4, 1)
+                intake.submit_reveal(reveal, b"data", results.put_nowait)
+            assert [await results.get() for _ in range(3)] == [None] * 3
+    finally:
+        task.cancel()
+    assert bundle_sizes == [3, 3, 1, 1, 1, 3]

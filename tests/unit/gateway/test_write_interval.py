@@ -26,3 +26,10 @@ def test_interval_returns_to_its_minimum_after_a_peak():
     record_load(interval, 24, 0)
     record_load(interval, 1, 20)
     assert interval.duration_s == 0.015
+
+
+@pytest.mark.parametrize(("samples_per_write", "expected_count"), [(1, 1), (24, 5)])
+def test_small_bundles_grow_with_the_cell_load(samples_per_write, expected_count):
+    interval = WriteInterval(10)
+    record_load(interval, samples_per_write, 0)
+    assert interval.samples_per_small_bundle == expected_count
