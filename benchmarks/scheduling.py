@@ -180,7 +180,7 @@ class Simulation(Harness):
         self.departure_times_s, self.reissue_times_s = {}, []
         # (group ID, members in its baseline) of the window's trained samples.
         self.baselines, self.trained_counts, self.lag_sum = [], Counter(), 0
-        self.trained_lengths, self.wait_ms, self.final_count = [], 0, math.inf
+        self.trained_lengths, self.wait_times_ms, self.final_count = [], [0], math.inf
         accounts = Counter(machine.account for machine in self.machines)
         for account, machine_count in accounts.items():
             self.import_account(account, machine_count)
@@ -259,7 +259,7 @@ class Simulation(Harness):
     def count_usable_samples(self):
         """Count as `StepPlanner` does, which claims the expiring groups while it waits."""
         state, count = self.state, self.get_supply().ready_count
-        if self.wait_ms <= 1000 * self.workload.learner.step_interval_s:
+        if min(self.wait_times_ms[-2:]) <= 1000 * self.workload.learner.step_interval_s:
             last_fresh_version = state.version - state.settings.max_lag
             for group in iterate_waiting_groups(state):
                 members = state.samples.find_all(group.verified_ids)
@@ -316,9 +316,9 @@ class Simulation(Harness):
                 self.take_samples(max_count, scope, missing_count)
             if self.count_sealed_samples() < learner.min_batch_samples:
                 self.run_fleet(TICK_S)
-        self.wait_ms = self.time_ms - started_at_ms
+        self.wait_times_ms.append(self.time_ms - started_at_ms)
         self.run_fleet(0 if part_count else step_s)
-        self.publish(wait_ms=self.wait_ms)
+        self.publish(wait_ms=self.wait_times_ms[-1])
         self.advance_time(0)
         for worker in self.workers:
             worker.handle_publication()

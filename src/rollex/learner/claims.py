@@ -58,8 +58,8 @@ class ClaimBuffer:
         self.unclaimed = SampleCounts()
         # The open step's time in `wait_for_samples`.
         self.waited_s = 0.0
-        # Whether the last step took longer to train than to wait.
-        self.is_trainer_busy = False
+        # Whether one of the last two steps took longer to train than to wait, and the last.
+        self.is_trainer_busy = self._was_last_step_busy = False
         # The samples that were taken together with expiring groups, in this step and in the last.
         self._final_count = 0
         self.last_final_count = math.inf
@@ -99,7 +99,9 @@ class ClaimBuffer:
     def end_step(self) -> None:
         now = asyncio.get_running_loop().time()
         training_s = now - self._step_started_at - self.waited_s
-        self.is_trainer_busy = training_s >= max(self.waited_s, MIN_BUSY_TRAINING_S)
+        is_busy = training_s >= max(self.waited_s, MIN_BUSY_TRAINING_S)
+        self.is_trainer_busy = is_busy or self._was_last_step_busy
+        self._was_last_step_busy = is_busy
         self.waited_s, self._step_started_at = 0.0, now
         self.last_final_count, self._final_count = self._final_count, 0
 

@@ -8,6 +8,7 @@ import pytest
 
 from rollex.learner import claims, steps
 from tests.support.learners import create_learner_harness
+from tests.support.scenario import WAIT_TIMEOUT_S
 
 
 async def create_expiring_groups(**settings):
@@ -23,6 +24,17 @@ async def test_they_count_toward_the_minimum_of_a_busy_trainer(monkeypatch):
     monkeypatch.setattr(claims, "MIN_BUSY_TRAINING_S", 0)
     harness, _ = await create_expiring_groups(min_batch_samples=6)
     assert len(await harness.collect_samples()) == 6
+
+
+async def test_one_long_wait_does_not_make_a_busy_trainer_wait_for_whole_groups(monkeypatch):
+    monkeypatch.setattr(claims, "MIN_BUSY_TRAINING_S", 0)
+    harness = await create_learner_harness(group_size=4, max_lag=1, min_batch_samples=6)
+    await harness.publish_version()
+    leases = harness.lease_tasks(8)
+    harness.deliver_samples(leases[:3] + leases[4:7])
+    monkeypatch.setattr(claims, "MIN_BUSY_TRAINING_S", 3600)
+    await harness.publish_version()
+    assert len(await asyncio.wait_for(harness.collect_samples(), WAIT_TIMEOUT_S)) == 6
 
 
 async def test_trainer_that_mostly_waits_waits_for_whole_groups(monkeypatch):
