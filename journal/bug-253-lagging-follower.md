@@ -28,6 +28,8 @@ A store asks the Raft process for the commit time while its feed is late, and ta
 That follower stayed 1,100 to 6,000 entries behind, where it had reached 12,700.
 
 **Wrong turns.** My first threshold for a skip was half of the snapshot's size, from the documented 10 MB/s of log. Real logs apply at under 2 MB/s, so a node with a 200 MB state would never have skipped.
+On a real machine with half of its cores stolen, a follower then stayed up to 95 s behind and skipped only at the end of the run. Its copies took 17 to 34 s, two thirds of that in pauses meant for a leader's link,
+and the source replaced its snapshot about every 25 s. A follower's copy now has no pauses, and its source takes no early snapshot meanwhile.
 Each skip also made `rollex health` pass for a few seconds, so the waiting reason now lasts until the lag is under 1 s.
 
 **Cost.** A lagging follower gets a snapshot every 10 s or more. Unapplied entries may take 192 MiB instead of 64.

@@ -1,7 +1,9 @@
 """Faults while a leader copies a follower's snapshot."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -100,3 +102,21 @@ async def test_deposed_leader_receives_a_snapshot_during_its_copy(core, tmp_path
     await update_snapshot(core, tmp_path, depose_leader)
     assert core.node.state.log.snapshot == received
     assert not list(tmp_path.iterdir())
+
+
+async def test_early_snapshot_waits_while_a_peer_copies_the_current_one(
+    core, tmp_path, monkeypatch
+):
+    for name in "MIN_EARLY_SNAPSHOT_PAUSE_S", "EARLY_SNAPSHOT_LOG_BYTES":
+        monkeypatch.setattr(snapshots, name, 0)
+    monkeypatch.setattr(snapshots, "_NEXT_CHUNK_TIMEOUT_S", 600, raising=False)
+    monkeypatch.setattr(snapshots.Snapshots, "_fork_snapshot", fork_snapshot := AsyncMock())
+    core.node.leader, core.jobs.applied_index = None, LAST_INDEX
+    state, files = core.node.state, SnapshotFiles(tmp_path, Disk())
+    chunk_count = files.write_snapshot(10, build_chunks(0))
+    state.compact_log(replace(state.log.describe_snapshot(10), chunk_count=chunk_count))
+    source = snapshots.Snapshots(core, files, None, None, None, 2**30)
+    for chunk_index in range(chunk_count):
+        source.handle_read_chunk(Mock(body=msgspec.msgpack.encode((chunk_index, True))))
+        await source._update_snapshot()
+        assert fork_snapshot.called == (chunk_index == chunk_count - 1)

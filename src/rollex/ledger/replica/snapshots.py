@@ -54,10 +54,12 @@ SKIP_LAG_MS = 5000
 UNCONFIRMED_SKIP_LAG_MS = 30_000
 # Loading a snapshot takes less time than applying this share of its size as log.
 MIN_SKIPPED_SHARE = 0.1
-# A copy waits this many times as long as each chunk took, which leaves the link to replication.
+# A leader's copy waits this many times as long as each chunk took, which leaves the link to
+# replication. A follower's does not wait, since its lag after the skip includes that time.
 _CHUNK_PAUSE_FACTOR = 2
 _COPY_RETRY_INTERVAL_S = 1.0
 _COPY_TIMEOUT_S = 30.0
+_NEXT_CHUNK_TIMEOUT_S = (1 + _CHUNK_PAUSE_FACTOR) * CALL_TIMEOUT_S
 _PEER_POLL_INTERVAL_S = 1.0
 
 _chunk_request_decoder = msgspec.msgpack.Decoder(tuple[Natural, bool])
@@ -94,7 +96,7 @@ class Snapshots:
         self._stored_at, self._duration_s, self._pause_factor = time.monotonic(), 0.0, 1.0
         self._is_peer_lagging = False
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
-        self._next_skip_at = 0.0
+        self._next_skip_at = self._served_until = 0.0
 
     @property
     def snapshot_bytes(self) -> int:
@@ -121,6 +123,8 @@ class Snapshots:
                 Reason.UNAVAILABLE,
                 f"chunk {chunk_index} of snapshot {snapshot.index} is unavailable",
             )
+        is_last_chunk = chunk_index == snapshot.chunk_count - 1
+        self._served_until = 0.0 if is_last_chunk else time.monotonic() + _NEXT_CHUNK_TIMEOUT_S
         request.reply(msgspec.msgpack.encode((snapshot, data)))
 
     async def run(self) -> None:
@@ -165,7 +169,9 @@ class Snapshots:
             return
         # In proportion to the snapshot's size, which bounds write amplification.
         due_bytes = limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
+        # A new snapshot would restart a peer's copy of the current one.
         is_sending = leader is not None and leader.is_sending_snapshot
+        is_sending |= time.monotonic() < self._served_until
         is_catching_up = core.jobs.backlog_bytes > EARLY_SNAPSHOT_LOG_BYTES
         if not (is_sending or is_catching_up) and self._is_early_snapshot_cheap():
             due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
@@ -267,7 +273,8 @@ class Snapshots:
                 raise UnavailableError(f"the term or the snapshot {snapshot.index} has changed")
             chunks.append(chunk)
             chunk_count = served.chunk_count
-            await asyncio.sleep(_CHUNK_PAUSE_FACTOR * (time.monotonic() - started_at))
+            if node.leader is not None:
+                await asyncio.sleep(_CHUNK_PAUSE_FACTOR * (time.monotonic() - started_at))
         return chunks
 
     async def _store_snapshot(
