@@ -30,10 +30,10 @@ MAX_QUEUED_BYTES = 64 * 2**20
 WRITE_RETRY_DELAY_S = 0.1
 # A queue may run this many commits ahead of `commit_interval_s`, so a light load never waits.
 COMMIT_BURST_COUNT = 20
-# A commit of several times this size shows a heavy load, and the next one waits as many intervals,
-# up to the limit. One of half of MAX_GROUP_BYTES does not, or the wait would bound the throughput.
-BYTES_PER_COMMIT_INTERVAL = 64 * 2**10
-MAX_INTERVALS_PER_COMMIT = 3
+# Above this rate, the interval grows in proportion, up to the factor (journal/store-cpu.md).
+# It does not after a commit of half of MAX_GROUP_BYTES, or it would bound the throughput.
+HEAVY_LOAD_BYTES_PER_S, MAX_INTERVAL_FACTOR = 20 * 2**20, 3
+RATE_TIME_CONSTANT_S = 1.0
 # The share of a pack that is written before the next one is prepared.
 PREPARATION_START_SHARE = 0.125
 
@@ -87,7 +87,8 @@ class PackWriter:
         self._prepares_packs = prepares_packs
         self._next_pack: asyncio.Task[Pack | None] | None = None
         self._commit_interval_s = commit_interval_s
-        self._next_commit_at = -math.inf
+        self._next_commit_at = self._committed_at = -math.inf
+        self._bytes_per_s = 0.0
         self._is_failing = False
         self._callback_error: Exception | None = None
         self._written_bytes = _WRITTEN_BYTES.labels(queue_name)
@@ -166,8 +167,12 @@ class PackWriter:
     def _limit_commit_rate(self, group_bytes: int) -> None:
         now, interval_s = time.monotonic(), self._commit_interval_s
         earliest_at = now - COMMIT_BURST_COUNT * interval_s
-        if BYTES_PER_COMMIT_INTERVAL < group_bytes < MAX_GROUP_BYTES / 2:
-            interval_s *= min(group_bytes / BYTES_PER_COMMIT_INTERVAL, MAX_INTERVALS_PER_COMMIT)
+        self._bytes_per_s *= math.exp((self._committed_at - now) / RATE_TIME_CONSTANT_S)
+        self._bytes_per_s += group_bytes / RATE_TIME_CONSTANT_S
+        self._committed_at = now
+        if group_bytes < MAX_GROUP_BYTES / 2:
+            load = self._bytes_per_s / HEAVY_LOAD_BYTES_PER_S
+            interval_s *= min(max(load, 1), MAX_INTERVAL_FACTOR)
         self._next_commit_at = max(self._next_commit_at, earliest_at) + interval_s
         if self._next_commit_at > now:
             time.sleep(self._next_commit_at - now)

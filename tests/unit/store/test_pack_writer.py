@@ -208,12 +208,11 @@ async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None
     assert finished
 
 
-@pytest.mark.parametrize(
-    ("blob_bytes", "expected_wait_s"), [(0, 1), (2**17, 2), (2**20, 3), (2**21, 1)]
-)
+@pytest.mark.parametrize(("blob_bytes", "expected_wait_s"), [(0, 1), (2**20, 3), (2**21, 1)])
 async def test_only_commits_beyond_the_burst_wait_for_the_interval(
-    tmp_path: Path, blob_bytes: int, expected_wait_s: float
+    tmp_path: Path, monkeypatch, blob_bytes: int, expected_wait_s: float
 ) -> None:
+    monkeypatch.setattr(pack_writer, "HEAVY_LOAD_BYTES_PER_S", 2**17)
     clock = mock.Mock(**{"monotonic.return_value": 0.0})
 
     def advance_clock(duration_s: float) -> None:
@@ -229,7 +228,7 @@ async def test_only_commits_beyond_the_burst_wait_for_the_interval(
         clock.sleep.assert_not_called()
         for index in range(3):
             assert await queue.write_blob(bytes(blob_bytes) + b"paced %d" % index) is None
-        expected_call = mock.call(pytest.approx(expected_wait_s, rel=0.001))
+        expected_call = mock.call(expected_wait_s)
         await wait_until(lambda: clock.sleep.call_args_list == [expected_call] * 3)
         task.cancel()
         await asyncio.wait([task])
