@@ -4,6 +4,7 @@ import pytest
 
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.scheduling import admission
+from rollex.protocol.commands import Tick
 from rollex.protocol.pages import decode_page, drop_payload_locations, encode_page
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings
@@ -116,3 +117,19 @@ def test_gateways_are_asked_for_small_bundles_while_released_payloads_take_neede
     harness.advance_time()
     result = harness.apply_operation(create_bundle([volunteer.create_reveal(last_lease)]))
     assert result.needs_small_bundles is is_expected
+
+
+@pytest.mark.parametrize(("disk_limit_mb", "expected_count"), [(1, 1), (100, 4)])
+def test_release_takes_fewer_ticks_while_the_disk_is_short(disk_limit_mb, expected_count):
+    harness = Harness(retention=RetentionSettings(disk_limit_mb=disk_limit_mb))
+    volunteer = harness.add_volunteer(slot_count=1024)
+    for lease in [volunteer.take_lease() for _ in range(64)]:
+        assert not harness.reveal_bundle([volunteer.create_reveal(lease, token_count=TOKEN_COUNT)])
+    harness.verify_all()
+    assert len(harness.consume()) == 64
+    harness.publish()
+    tick_count = 0
+    while harness.state.retention.covered_batches or harness.state.retention.released_payloads:
+        harness.apply(Tick(limit=16))
+        tick_count += 1
+    assert tick_count == expected_count

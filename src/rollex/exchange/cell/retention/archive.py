@@ -18,6 +18,9 @@ _CONSUMED = SampleState.CONSUMED
 # Unpinning a bundle costs as much as adding this many samples to `released_payloads`.
 _TOTALLED_SAMPLES_PER_BUNDLE = 4
 _MAX_RELEASED_BUNDLES = 131_072
+# While pinned blobs exceed this share of `disk_limit_mb`, each second of a release lowers the
+# sustained rate, so a tick releases several times as much (journal/payload-lifetime.md).
+_URGENT_SHARE_OF_DISK, _URGENT_LIMIT_FACTOR = 0.4, 4
 
 
 def register_sample(state: CellState, sample: Sample, page_index: int) -> None:
@@ -41,6 +44,9 @@ def release_covered_batches(state: CellState, limit: int) -> bool:
 
     A bundle's samples are in many batches, so all are totalled before `limit` bundles are unpinned.
     """
+    disk_limit_mb = state.settings.retention.disk_limit_mb
+    if disk_limit_mb and state.blobs.pinned_bytes > _URGENT_SHARE_OF_DISK * disk_limit_mb * 1e6:
+        limit *= _URGENT_LIMIT_FACTOR
     retention, free_count = state.retention, _TOTALLED_SAMPLES_PER_BUNDLE * limit
     payloads, page_counts = retention.released_payloads, retention.released_page_counts
     while retention.covered_batches and free_count > 0 and not retention.is_unpinning:
