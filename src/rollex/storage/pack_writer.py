@@ -161,8 +161,7 @@ class PackWriter:
             locations = pack.append_record([blob for write in group for blob in write.blobs])
             duration_s = time.monotonic() - started_at
             finish_group = partial(self._finish_group, pack, len(group), locations, duration_s)
-            self._loop = loop
-            self._finish = finish_group
+            loop.call_soon_threadsafe(self._run_callback, finish_group)
             self._limit_commit_rate(group_bytes)
 
     def _limit_commit_rate(self, group_bytes: int) -> None:
@@ -175,14 +174,8 @@ class PackWriter:
             load = self._bytes_per_s / HEAVY_LOAD_BYTES_PER_S
             interval_s *= min(max(load, 1), MAX_INTERVAL_FACTOR)
         self._next_commit_at = max(self._next_commit_at, earliest_at) + interval_s
-        self._loop.call_soon_threadsafe(self._run_callback, self._finish)
         if self._next_commit_at > now:
-            self._loop.call_soon_threadsafe(self._loop.call_soon, self._nap, self._next_commit_at - 0.003)
             time.sleep(self._next_commit_at - now)
-
-    def _nap(self, until):
-        if (d := until - time.monotonic()) > 0.001:
-            time.sleep(d)
 
     def _run_callback(self, callback: Callable[[], None]) -> None:
         """Make `run_commits` fail if `callback` does. The event loop would only log the error."""
