@@ -106,12 +106,10 @@ class Connection(asyncio.BufferedProtocol, ABC):
         self.handle_close()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        self._hint = sizehint
         return self._parser.get_buffer()
 
     def buffer_updated(self, nbytes: int) -> None:
         self.received_bytes += nbytes
-        self._hint = max(0, self._hint - nbytes)
         if self.failure is not None:
             return
         try:
@@ -122,15 +120,6 @@ class Connection(asyncio.BufferedProtocol, ABC):
                     self._continue_handshake(frame)
             if self.is_authenticated and self._parser.has_partial_frame:
                 self.handle_partial_frame()
-            if self._uses_tls and self.is_authenticated and self._side == "server":
-                low = 1
-                if self._parser.has_partial_frame:
-                    sp = self.transport.get_extra_info("ssl_object")
-                    low = len(self._parser.get_buffer()) - 17000 - sp._sslobj.pending() - getattr(self, "_hint", 0)
-                    low = min(low, 2**19) if low > 70000 else 1
-                if low != getattr(self, "_low", 1):
-                    self._low = low
-                    self.transport.get_extra_info("socket").setsockopt(1, 18, low)
         except RefusedError as error:
             self._fail_connection(error)
 
