@@ -322,3 +322,37 @@ def test_only_a_quorum_of_hosts_requires_a_ban(second_host: str, is_violation: b
     records["early read"] = Ban(18.5, 18.6, 1, False)
     predicates = {each.predicate for each in check_history(History(records.values()))}
     assert predicates == ({"P4b"} if is_violation else set())
+
+
+@pytest.mark.parametrize(
+    ("votes", "read_time", "is_violation"),
+    [
+        ("a0 b4", 5, True),
+        ("a0 b6", 7, False),
+        ("a0 a35 b38", 39, True),
+        ("a0 a20 b35", 36, False),
+        ("a0 b37 a74", 75, True),
+        ("a0 b37 a74", 73, False),
+        ("a0 b37 b74", 75, False),
+        ("a0 b37 c74", 75, False),
+        ("a0 b37 c74 b111", 112, True),
+        ("a0 b10 c20 d30", 31, True),
+        ("a0 b10", 90, False),
+        ("a0 b10", 92, True),
+        ("a0 a10 a20 a30", 1000, False),
+    ],
+)
+def test_ban_is_due_by_the_times_of_the_votes(
+    votes: str, read_time: float, is_violation: bool
+) -> None:
+    """Each of `votes` is a host and the seconds from the first to its report."""
+    records = remove_records(build_records(), "ban")
+    catch, start = records.pop("catch"), 100
+    for vote in votes.split():
+        time = start + int(vote[1:])
+        records[vote] = replace(
+            catch, invoked_at=time, returned_at=time + 0.1, host=vote[0], quorum=2
+        )
+    records["read"] = Ban(start + read_time, start + read_time, 1, False)
+    predicates = {each.predicate for each in check_history(History(records.values()))}
+    assert ("P4b" in predicates) == is_violation

@@ -2,6 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import combinations
+
+from msgspec.structs import replace
 
 from rollex.bench.checker.index import HistoryIndex, Violation
 from rollex.bench.history.records import (
@@ -16,6 +19,14 @@ from rollex.bench.history.records import (
     Reveal,
 )
 
+# As in docs/internals/architecture.md, and independent of the ledger's constant.
+_VOTE_LIFETIME_S = 5
+# A host with an expired vote runs the check again, so it does not pass through every host.
+_MAX_HOST_COUNT = 4
+# After two hosts' votes, a ban takes one more run, and a wait for a slot or a restart.
+_MAX_BAN_DELAY_TO_RUN_RATIO = 2
+_MAX_BAN_WAIT_S = 60
+
 
 def find_catches(
     index: HistoryIndex, *, include_timeouts: bool, needs_quorum: bool = False
@@ -23,21 +34,21 @@ def find_catches(
     """Map each caught worker to the calls that show or cause its ban.
 
     No verifier of a workload is faulty, so the first failure must already keep the worker's samples
-    from training. With `needs_quorum`, only a report that completes a quorum counts.
+    from training. With `needs_quorum`, only a report after which a ban is due counts.
     """
     history = index.history
     catches: list[tuple[int, Record]] = []
     catches += ((ban.worker, ban) for ban in history.get_records(Ban) if ban.is_banned)
     catches += ((ban.worker, ban) for ban in history.get_records(OperatorBan) if not ban.is_lifted)
-    hosts_by_check: dict[tuple[int, Method], set[str]] = defaultdict(set)
+    reports_by_check: dict[tuple[int, Method], list[Report]] = defaultdict(list)
     for report in sorted(history.get_records(Report), key=lambda report: report.returned_at):
         if report.result is Result.OK or (include_timeouts and report.result is Result.TIMEOUT):
             for verdict in report.verdicts:
                 if verdict.judgement is Judgement.FAIL and verdict.sample_id in index.leases:
-                    hosts = hosts_by_check[verdict.sample_id, verdict.method]
-                    hosts.add(report.host)
-                    if not needs_quorum or len(hosts) >= report.quorum:
-                        catches.append((index.leases[verdict.sample_id].worker, report))
+                    reports_by_check[verdict.sample_id, verdict.method].append(report)
+    for (sample_id, _), reports in reports_by_check.items():
+        causes = _iterate_deciding_reports(index, reports) if needs_quorum else reports
+        catches += ((index.leases[sample_id].worker, report) for report in causes)
     return _group_by_machine(index, catches)
 
 
@@ -72,6 +83,34 @@ def check_bans(index: HistoryIndex) -> Iterator[Violation]:
         if is_allowed and find_catch_in_force(bans, shown.worker, shown):
             yield Violation("P4b", f"worker {shown.worker} was caught and later is not banned")
     yield from _check_honest_workers(index, catches)
+
+
+def _iterate_deciding_reports(index: HistoryIndex, reports: list[Report]) -> Iterator[Report]:
+    """Yield those of one check's failing `reports`, sorted by `returned_at`, that require a ban.
+
+    One that requires it only after a further run has that deadline as its `returned_at`.
+    """
+    for count, report in enumerate(reports):
+        earlier = reports[:count]
+        others = [each for each in earlier if each.host != report.host]
+        if report.quorum == 1:
+            yield report
+        elif others:
+            started_at = min(report.invoked_at, max(each.invoked_at for each in others))
+            is_recent = report.returned_at - started_at + index.clock_error_s < _VOTE_LIFETIME_S
+            is_repeated = any(
+                first.host == report.host != second.host
+                and index.is_before(first, second)
+                and index.is_before(second, report)
+                for first, second in combinations(earlier, 2)
+            )
+            host_count = 1 + len({each.host for each in others})
+            if is_recent or is_repeated or host_count >= _MAX_HOST_COUNT:
+                yield report
+            else:
+                run_s = report.returned_at - reports[0].invoked_at
+                delay_s = _MAX_BAN_DELAY_TO_RUN_RATIO * run_s + _MAX_BAN_WAIT_S
+                yield replace(report, returned_at=report.returned_at + delay_s)
 
 
 def _group_by_machine(

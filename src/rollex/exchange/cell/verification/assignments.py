@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from itertools import islice, takewhile
 
+from msgspec.structs import replace
+
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.audits import start_spare_audits
 from rollex.exchange.cell.verification.checks import (
@@ -80,7 +82,8 @@ def iterate_blocked_queues(
     """Yield those on which no online host may vote, except first votes while none is online."""
     hosts = {verifier.host for verifier in state.verification.list_verifiers(is_audit)}
     for key, queue in state.verification.queues[is_audit].items():
-        if (hosts or key.voted_hosts) and not any(_may_vote(state, host, key) for host in hosts):
+        is_waiting = (hosts or key.voted_hosts) and not key.rerun_hosts
+        if is_waiting and not any(_may_vote(state, host, key) for host in hosts):
             yield key, queue
 
 
@@ -89,12 +92,15 @@ def _renew_leases(
 ) -> None:
     assignments, checks = verifier.assignments[is_audit], state.verification.get_checks(is_audit)
     renewed_at_ms, time_ms = assignments.renewed_at_ms, state.check_time_ms
+    has_suspicions = bool(state.verification.suspicions)
     for sample_id in sample_ids:
         has_expired = renewed_at_ms.pop(sample_id, None) is None
         if not has_expired or sample_id in assignments.assigned_at_ms:
             renewed_at_ms[sample_id] = assignments.last_progress_ms = time_ms
-            if has_expired and sample_id in checks:
-                update_queue(state, is_audit, sample_id, checks[sample_id])
+            check = checks.get(sample_id) if has_expired or has_suspicions else None
+            # Reruns start here, so a check that ends before its first renewal has none.
+            if check is not None and (has_expired or check.is_suspected):
+                update_queue(state, is_audit, sample_id, check)
 
 
 def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: int) -> None:
@@ -155,7 +161,14 @@ def _take_from_queue(
     else:
         for sample_id in sample_ids:
             del queue[sample_id]
-    assignments = verification.verifiers[verifier_id].assignments[is_audit]
+    verifier = verification.verifiers[verifier_id]
+    assignments = verifier.assignments[is_audit]
+    for sample_id in sample_ids if key.rerun_hosts else ():
+        assignments.rerun_ids[sample_id] = None
+        checks[sample_id].votes = tuple(
+            replace(vote, has_rerun=True) if vote.host == verifier.host else vote
+            for vote in checks[sample_id].votes
+        )
     times_ms = dict.fromkeys(sample_ids, state.check_time_ms)
     assignments.assigned_at_ms |= times_ms
     assignments.renewed_at_ms |= times_ms
@@ -218,11 +231,12 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
         for each in candidates.values()
     )
 
-    def rank_verifier(each: Verifier) -> tuple[bool, int, bool, bool]:
+    def rank_verifier(each: Verifier) -> tuple[bool, int, bool, bool, bool]:
         return (
             is_stalled(each),
             key.failed_hosts.count(each.host),
             each.host == state.verification.excluded_host,
+            bool(key.expired_hosts) and each.host not in key.expired_hosts,
             voters[each.host].is_standby and not (key.is_disputed or needs_standby),
         )
 
@@ -234,6 +248,8 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
 
 
 def _may_vote(state: CellState, host: str, key: QueueKey) -> bool:
+    if key.rerun_hosts:
+        return host in key.rerun_hosts
     is_repeat = key.kind is AuditKind.REPEAT and not key.is_disputed
     if host == state.verification.excluded_host and (is_repeat or not key.voted_hosts):
         return False

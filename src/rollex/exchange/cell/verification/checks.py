@@ -5,7 +5,11 @@ from collections import Counter
 from msgspec.structs import replace
 
 from rollex.exchange.cell.state import CellState, decrement_count, increment_count
-from rollex.exchange.cell.verification.decisions import is_claim_confirmed, list_voted_hosts
+from rollex.exchange.cell.verification.decisions import (
+    is_claim_confirmed,
+    list_rerun_hosts,
+    list_voted_hosts,
+)
 from rollex.exchange.cell.verification.state import AuditKind, Check, CheckId, QueueKey
 from rollex.protocol.batches import BatchId
 from rollex.protocol.commands import Outcome
@@ -60,13 +64,16 @@ def enqueue_check(
 
 
 def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
-    """Queue the check for the hosts that may vote, unless one of them has a lease on it."""
+    """Queue the check for the hosts that may vote, or for reruns while one has a lease on it."""
     voted_hosts, holder_ids, is_leased = list_voted_hosts(check.votes), [], False
+    running_hosts: set[str] = set()
     for verifier_id, verifier in state.verification.verifiers.items():
         assignments = verifier.assignments[is_audit]
-        if sample_id in assignments.assigned_at_ms and verifier.host not in voted_hosts:
-            holder_ids.append(verifier_id)
-            is_leased |= sample_id in assignments.renewed_at_ms
+        if sample_id in assignments.assigned_at_ms:
+            running_hosts.add(verifier.host)
+            if verifier.host not in voted_hosts:
+                holder_ids.append(verifier_id)
+                is_leased |= sample_id in assignments.renewed_at_ms
     failed_hosts, is_disputed = [each.host for each in check.exits], check.is_suspected
     for vote in check.votes:
         if vote.outcome is _ERROR:
@@ -75,13 +82,18 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
             is_disputed = True
     hosts = tuple(sorted(voted_hosts)), tuple(sorted(failed_hosts))
     key = QueueKey(check.kind, is_disputed, *hosts, count_exits(check), tuple(holder_ids))
+    if is_leased and check.is_suspected:
+        key = key._replace(rerun_hosts=tuple(list_rerun_hosts(check.votes, running_hosts)))
+    elif expired_hosts := {vote.host for vote in check.votes if vote.is_expired}:
+        key = key._replace(expired_hosts=tuple(sorted(expired_hosts)))
     is_delayed = is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased)
     if is_delayed and not check.is_optional:
         state.verification.delayed_checks.setdefault((is_audit, sample_id), state.check_time_ms)
-    if is_leased or key != check.queue_key:
+    if is_leased and not key.rerun_hosts:
         _dequeue_check(state, is_audit, sample_id, check)
-        if not is_leased:
-            enqueue_check(state, is_audit, sample_id, check, key)
+    elif key != check.queue_key:
+        _dequeue_check(state, is_audit, sample_id, check)
+        enqueue_check(state, is_audit, sample_id, check, key)
 
 
 def remove_check(state: CellState, is_audit: bool, sample_id: int) -> None:

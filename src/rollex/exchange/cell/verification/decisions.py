@@ -94,6 +94,29 @@ def expire_votes(votes: tuple[Vote, ...], vote: Vote) -> tuple[Vote, ...]:
     )
 
 
+def renew_vote(votes: tuple[Vote, ...], vote: Vote) -> tuple[Vote, ...]:
+    """Return `votes`, in which the unexpired one that `vote` repeats has the time of `vote`."""
+    return tuple(
+        replace(each, time_ms=vote.time_ms)
+        if each.host == vote.host and not each.is_expired and are_equal_results(each, vote)
+        else each
+        for each in votes
+    )
+
+
+def list_rerun_hosts(votes: Sequence[Vote], running_hosts: set[str]) -> list[str]:
+    """Return the hosts that should run a suspected check again, beside `running_hosts`.
+
+    Runs in series would each expire the vote before, if they take over `VOTE_LIFETIME_MS`. A vote
+    gets one rerun, so that a slow host occupies no slot of a fast one for long.
+    """
+    results = [vote for vote in votes if vote.outcome is _PASS or vote.outcome is _FAIL]
+    if running_hosts <= {vote.host for vote in results}:
+        return []
+    hosts = {vote.host for vote in results if not (vote.is_expired or vote.has_rerun)}
+    return sorted(hosts - running_hosts)
+
+
 def is_claim_confirmed(claim: float | None, vote: Vote) -> bool:
     return (
         vote.outcome is _PASS and claim is not None and abs(vote.reward - claim) <= SCORE_TOLERANCE

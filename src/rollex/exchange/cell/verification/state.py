@@ -33,6 +33,8 @@ class Vote(Struct, frozen=True, array_like=True, gc=False):
     time_ms: int = 0
     # It still contests the claim, but agrees with no other vote. Its host may vote again.
     is_expired: bool = False
+    # Whether its host has been given the check again. See `list_rerun_hosts`.
+    has_rerun: bool = False
 
 
 class VerifierExit(Struct, frozen=True, array_like=True, gc=False):
@@ -55,6 +57,10 @@ class QueueKey(NamedTuple):
     exit_count: int = 0
     # The verifiers that still have the check, under an expired lease.
     holder_ids: tuple[int, ...] = ()
+    # They are preferred, since a vote that repeats an expired one decides however late it is.
+    expired_hosts: tuple[str, ...] = ()
+    # If there are any, another host has a lease on the check, and only these may take it.
+    rerun_hosts: tuple[str, ...] = ()
 
 
 class Check(Struct, array_like=True, gc=False):
@@ -64,7 +70,7 @@ class Check(Struct, array_like=True, gc=False):
     started_at_ms: int
     # The reward of the PASS that the worker claims. A generation claims that its audit passes.
     claim: float | None
-    # None while a verifier has a lease on it, or while it is in `Worker.deferred_rescore_ids`.
+    # None while it is in `Worker.deferred_rescore_ids`, or is leased and waits for no rerun.
     queue_key: QueueKey | None = None
     # Of a rescore: its sample's secret draw, and the digest of `RevealSample`.
     audit_draw: float = 0.5
@@ -121,6 +127,8 @@ class Assignments(Struct):
     last_progress_ms: int = 0
     # Whether the last one that it reported was an error.
     is_failing: bool = False
+    # Those that it took after its host had voted on them.
+    rerun_ids: dict[int, None] = {}
 
 
 class Verifier(Struct):

@@ -28,6 +28,7 @@ from rollex.exchange.cell.verification.decisions import (
     is_provisional_error,
     is_subjective_score,
     list_voted_hosts,
+    renew_vote,
 )
 from rollex.exchange.cell.verification.delays import record_audit_latency
 from rollex.exchange.cell.verification.repeats import start_repeats
@@ -72,6 +73,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     if not (voter.can_vote(False) and voter.can_vote(True)):
         # The quorum of the other kind does not count this host, so its one vote could decide.
         verdicts = [verdict for verdict in verdicts if voter.can_vote(verdict.is_audit)]
+    if verification.suspicions:
+        _renew_votes(state, host, own_assignments, verdicts)
     # Only a first result counts, so the order matters only within a kind.
     if audits := [verdict for verdict in verdicts if verdict.is_audit]:
         _apply_audits(state, command, own_assignments[True], audits)
@@ -119,6 +122,17 @@ def restart_votes(state: CellState) -> None:
             elif check.votes:
                 check.votes = ()
                 _continue_check(state, is_audit, sample_id, check)
+
+
+def _renew_votes(
+    state: CellState, host: str, assignments: list[Assignments], verdicts: list[Verdict]
+) -> None:
+    """A result without an assignment may be from a process that was paused, and so be old."""
+    for verdict in verdicts:
+        check = state.verification.get_checks(verdict.is_audit).get(verdict.sample_id)
+        is_held = verdict.sample_id in assignments[verdict.is_audit].assigned_at_ms
+        if check is not None and check.is_suspected and is_held:
+            check.votes = renew_vote(check.votes, create_vote(host, verdict, state.check_time_ms))
 
 
 def _apply_rescores(
@@ -196,6 +210,19 @@ def _end_assignments(
     assignments.is_failing = verdicts[-1].outcome is _ERROR
     if any(verdict.outcome is not _ERROR for verdict in verdicts):
         assignments.last_progress_ms = state.check_time_ms
+    return _end_reruns(state, assignments, counted) if assignments.rerun_ids else counted
+
+
+def _end_reruns(
+    state: CellState, assignments: Assignments, verdicts: list[Verdict]
+) -> list[Verdict]:
+    """Return `verdicts` without the reruns of ended checks, which a failure would reopen."""
+    counted = []
+    for verdict in verdicts:
+        is_pending = verdict.sample_id in state.verification.get_checks(verdict.is_audit)
+        if is_pending or verdict.sample_id not in assignments.rerun_ids:
+            counted.append(verdict)
+        assignments.rerun_ids.pop(verdict.sample_id, None)
     return counted
 
 
