@@ -16,6 +16,8 @@ Cells on one machine need no coordination, since they see the same delay. The de
 
 I first lifted the limit while a peer was down. But the repairing store is then one of the two that every put needs, so its own latency counts, and a failing peer is only ignored.
 
+**Mistake:** the limit stays within three times the actual rate, which I first measured over a single round. With blobs of 4 MiB most rounds had no reply, and a simulated repair stayed at 19 MB/s on an idle machine. The rate is now averaged over a second; the runs below predate that.
+
 ## Measurements
 
 `python -m benchmarks.blob_store --tls --rebuild --step-s 20 --fsync-ms 1` on four shared cores, in tmpfs; alternating runs of a version that probed only the peers.

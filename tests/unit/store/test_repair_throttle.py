@@ -16,7 +16,7 @@ STEP_S, STEPS_PER_PROBE = 0.01, 10
 BASE_LATENCY_S = 0.08
 
 
-def simulate_machine(spare_bytes_per_s, duration_s, throttle_count=1):
+def simulate_machine(spare_bytes_per_s, duration_s, throttle_count=1, request_bytes=REQUEST_BYTES):
     """Return repair's mean rate, and the 99th percentile of the queue's delay."""
     throttles = [RepairThrottle() for _ in range(throttle_count)]
     delay_s, delays_s, total_bytes = 0.0, [], 0
@@ -26,10 +26,10 @@ def simulate_machine(spare_bytes_per_s, duration_s, throttle_count=1):
             if step % STEPS_PER_PROBE == 0:
                 throttle.record_latencies({"near": 0.001, "far": BASE_LATENCY_S + delay_s}, now_s)
             while throttle.can_request(now_s):
-                throttle.record_request(REQUEST_BYTES, now_s)
-                throttle.record_reply(REQUEST_BYTES, REQUEST_BYTES)
-                total_bytes += REQUEST_BYTES
-                delay_s += REQUEST_BYTES / spare_bytes_per_s
+                throttle.record_request(request_bytes, now_s)
+                throttle.record_reply(request_bytes, request_bytes)
+                total_bytes += request_bytes
+                delay_s += request_bytes / spare_bytes_per_s
         delay_s = max(0.0, delay_s - STEP_S)
         delays_s.append(delay_s)
     return total_bytes / duration_s, statistics.quantiles(delays_s, n=100)[-1]
@@ -50,3 +50,9 @@ def test_lasting_delay_slows_repair_only_for_a_limited_time():
     assert throttle.max_bytes_per_s == 8 * MIN_BYTES_PER_S
     throttle.remove_limit()
     assert throttle.max_bytes_per_s == math.inf
+
+
+@pytest.mark.parametrize("blob_bytes", [4 * 2**20, 16 * 2**20])
+def test_limit_rises_although_most_probes_see_no_reply(blob_bytes):
+    rate, _ = simulate_machine(1e9, 20, request_bytes=blob_bytes)
+    assert rate > 0.5e9

@@ -14,6 +14,8 @@ MAX_ADDED_LATENCY_S = 0.025
 INCREASE_FACTOR, DECREASE_FACTOR = 1.1, 0.7
 # The limit stays within this multiple of the actual rate, or a decrease would have no effect.
 MAX_LIMIT_FACTOR = 3
+# One blob may take longer than the time between two adjustments.
+RATE_TIME_CONSTANT_S = 1.0
 # The delay may have another cause, so the lowest limit doubles at this interval during a repair.
 MIN_BYTES_PER_S, DOUBLING_INTERVAL_S = 16 * 2**20, 60.0
 _MAX_DOUBLING_COUNT = 16
@@ -28,8 +30,8 @@ class RepairThrottle:
         self._started_at_s: float | None = None
         self._min_latencies_s: dict[str, float] = {}
         self._next_request_at_s = self._put_at_s = -math.inf
-        # The time of the last adjustment, and the bytes received since.
-        self._adjusted_at_s, self._received_bytes = 0.0, 0
+        # The time of the last adjustment, and the received bytes, which decay at each one.
+        self._adjusted_at_s, self._received_bytes = 0.0, 0.0
 
     def can_request(self, now_s: float) -> bool:
         return now_s >= self._next_request_at_s
@@ -56,14 +58,15 @@ class RepairThrottle:
             self._min_latencies_s[address] = min_latency_s
             is_delayed |= latency_s > min_latency_s + MAX_ADDED_LATENCY_S
         if self._started_at_s is None:
-            self._started_at_s, limit = now_s, 0.0
+            self._started_at_s, self._received_bytes, limit = now_s, 0.0, 0.0
         else:
-            rate = self._received_bytes / (now_s - self._adjusted_at_s)
+            rate = self._received_bytes / RATE_TIME_CONSTANT_S
+            self._received_bytes *= math.exp((self._adjusted_at_s - now_s) / RATE_TIME_CONSTANT_S)
             factor = DECREASE_FACTOR if is_delayed else INCREASE_FACTOR
             limit = min(factor * self.max_bytes_per_s, MAX_LIMIT_FACTOR * rate)
         count = min((now_s - self._started_at_s) / DOUBLING_INTERVAL_S, _MAX_DOUBLING_COUNT)
         self.max_bytes_per_s = max(limit, MIN_BYTES_PER_S * 2**count)
-        self._adjusted_at_s, self._received_bytes = now_s, 0
+        self._adjusted_at_s = now_s
 
     def remove_limit(self) -> None:
         """Call it when repair or the puts have ended."""
