@@ -31,7 +31,11 @@ class _RecordedClient(LearnerClient):
         history = self.history
         allowed_ids, is_fenced = history.begin_seal(self.step, claim), history.epoch > self.epoch
         self._system.disturb_seal(history.sealing_worker_ids)
+        is_prepared = claim is self._seal_queue.get_first_claim()
         batch = await super().seal_batch(claim, withheld_sample_ids)
+        if is_prepared:
+            outcome = "sealed" if batch.samples else "empty"
+            self._system.world.counters[f"batch prepared ahead and {outcome}"] += 1
         require(not is_fenced, "P3e: a fenced learner sealed a batch")
         sealed_ids = {sample.record.sample_id for sample in batch.samples}
         require(sealed_ids <= allowed_ids, "P4a: sealed after a ban")

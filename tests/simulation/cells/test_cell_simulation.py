@@ -14,6 +14,8 @@ RARE_PATHS = {
     "ban of a moved worker",
     "ban of a prepared sample",
     "batch from several cells",
+    "batch prepared ahead and empty",
+    "batch prepared ahead and sealed",
     "batch replayed",
     "learner fenced",
     "run ended before a cell knew of a commit",
