@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import sys
 import time
 
 from msgspec import Struct
@@ -28,6 +29,10 @@ _MAX_DEFERRING_UTILIZATION = 1 / 3
 # In a step of fixed length. Small batches end the step on time, and frequent ones are fresh.
 _MAX_BATCH_SHARE_OF_STEP = 1 / 16
 _CLAIM_INTERVAL_SHARE_OF_STEP = 1 / 64
+# With a backlog, the last batch shrinks to the time that is left, but not below this share.
+# Expiring groups pass the backlog in the last few batches.
+_MIN_LAST_BATCH_SHARE = 1 / 4
+_PRIORITIZED_BATCH_COUNT = 3
 _EXPIRING_POLL_S = 0.5
 # A burst leaves unclaimed samples to the next step if they are at most this share of its own. It
 # seals no later arrivals, unless they expire and its last claim of those is older than this.
@@ -88,6 +93,7 @@ class StepPlanner:
             self._batch_size = min(self._batch_size, group_count * settings.group_size)
         # Whether the last claim took all that it could, and whether that included expiring groups.
         self._is_drained = self._is_final = False
+        self._last_claim_count = 0
         # What is left of the samples that were ready when the step reached its minimum.
         self._backlog_count = self._count_ready_samples()
         # When a claim last took all expiring groups.
@@ -102,7 +108,7 @@ class StepPlanner:
 
     async def take_claim(self) -> Claim | None:
         """Return the samples to seal next, or None when the step is over."""
-        end_margin_s = self._compute_end_margin_s()
+        end_margin_s, timely_count = self._compute_end_margin_s(), self._count_timely_samples()
         if self._is_drained:
             await self._sleep_until(
                 self._claimed_at + _CLAIM_INTERVAL_SHARE_OF_STEP * self._duration_s
@@ -123,14 +129,15 @@ class StepPlanner:
         await self._wait_for_samples()
         scope = ClaimScope.EXPIRING if is_burst else self._choose_scope()
         self._claimed_at, self._is_final = time.monotonic(), scope is not ClaimScope.COMPLETE
-        max_count = min(free_count, self._batch_size)
+        max_count = min(free_count, self._batch_size, timely_count)
         # Otherwise the buffer's own claim has room for the expiring groups, or a later one has.
         is_buffer_full = buffer.sample_count >= (1 if max_count == free_count else max_count)
         needs_no_claim = is_burst and self._has_expiring_groups()
         may_lack_expiring = not needs_no_claim if is_burst else buffer.unclaimed.expiring_count
         if self._is_final and is_buffer_full and may_lack_expiring:
             await self._claim_expiring_groups(max_count, free_count)
-        if buffer.sample_count > free_count:
+        is_near_end = timely_count < _PRIORITIZED_BATCH_COUNT * self._batch_size
+        if buffer.sample_count > (max_count if is_near_end else free_count):
             buffer.prioritize_expiring_groups(self._step - self._settings.max_lag)
         # Only the step's last claim may end inside a group that a batch has room for.
         min_count = (
@@ -141,6 +148,7 @@ class StepPlanner:
         count = min(max_count, buffer.sample_count) if needs_no_claim else max_count
         claim = await buffer.take_claim(min_count, count, scope)
         claimed_count = len(claim.samples) + len(claim.unreadable_sample_ids)
+        self._last_claim_count = claimed_count
         self._is_drained = self._is_short_claim(claimed_count, max_count)
         left_count = buffer.sample_count + buffer.unclaimed.ready_count / self._rank_count
         self._is_supply_limited = left_count < self._batch_size < (free_count - claimed_count) / 2
@@ -184,6 +192,18 @@ class StepPlanner:
         """
         batch_duration_s = time.monotonic() - self._claimed_at if self._is_supply_limited else 0.0
         return min(batch_duration_s, _MAX_BATCH_SHARE_OF_STEP * self._duration_s)
+
+    def _count_timely_samples(self) -> int:
+        """Return how many samples a trainer with a backlog can still take within `duration_s`."""
+        now, group_size = time.monotonic(), self._settings.group_size
+        has_spare_time = self._is_supply_limited or self._has_deferred_expiring_groups
+        has_backlog = self._last_claim_count and not (self._is_drained or has_spare_time)
+        if not (self._duration_s and has_backlog and now > self._claimed_at):
+            return sys.maxsize
+        count = self._last_claim_count * (self._ends_at - now) / (now - self._claimed_at)
+        missing_count = self._min_count - self._sealed_count
+        count = max(count, missing_count, _MIN_LAST_BATCH_SHARE * self._batch_size)
+        return math.ceil(count / group_size) * group_size
 
     def _is_complete(self, end_margin_s: float = 0.0) -> bool:
         is_due = time.monotonic() + end_margin_s >= self._ends_at

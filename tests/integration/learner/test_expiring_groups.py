@@ -9,6 +9,7 @@ import pytest
 from rollex.learner import claims, steps
 from tests.support.learners import create_learner_harness
 from tests.support.scenario import WAIT_TIMEOUT_S
+from tests.support.waiting import wait_until
 
 
 async def create_expiring_groups(**settings):
@@ -83,3 +84,24 @@ async def test_timed_step_of_a_busy_trainer_ends_on_time_although_every_claim_is
         batch_count += 1
         harness.deliver_samples(harness.lease_tasks(8))
     assert batch_count == 10
+
+
+async def test_last_batch_of_a_backlog_fits_the_step_and_has_the_expiring_groups(monkeypatch):
+    harness = await create_learner_harness(
+        group_size=2, max_lag=2, min_batch_samples=2, max_batch_samples=256
+    )
+    expiring = harness.lease_tasks(2)[0]
+    await harness.publish_version()
+    await harness.publish_version()
+    for _ in range(4):
+        harness.deliver_samples(harness.lease_tasks(32))
+    get_time, sample_ids = time.monotonic, []
+    monkeypatch.setattr(time, "monotonic", lambda: get_time() + 100 * len(sample_ids))
+    async for batch in harness.learner.stream_batches(duration_s=5400):
+        if not sample_ids:
+            await wait_until(lambda: harness.learner._buffer.sample_count == 128 - 16)
+        sample_ids += [sample.record.sample_id for sample in batch.samples]
+        if len(sample_ids) == 48:
+            harness.deliver_samples([expiring])
+            await harness.learner._buffer.poll_ready_count(0, wait_s=0)
+    assert 53 <= len(sample_ids) <= 58 and expiring.sample_id in sample_ids
