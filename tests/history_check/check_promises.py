@@ -100,6 +100,7 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--workers", type=int, default=60)
     parser.add_argument("--generation-s", type=float, default=0.4)
+    parser.add_argument("--applier-share", type=float, default=1.0, help="of the time that it runs")
     parser.add_argument("--faults", default=",".join(FAULT_WEIGHTS), help="may be empty")
     parser.add_argument("--require-each-fault", action="store_true", help="extends the duration")
     parser.add_argument("--quiet-versions", type=int, default=6, help="most between two faults")
@@ -216,6 +217,9 @@ async def record_history(arguments, directory):
             scenario.start_task(scenario.observe_cell(cell_index))
         await scenario.wait_for_versions(4)
         await injector.copy_disks()
+        if arguments.applier_share < 1:
+            throttle = scenario.cluster.throttle_appliers(arguments.applier_share)
+            tasks.append(scenario.start_task(throttle))
         tasks.append(scenario.start_task(fleet.run_operator()))
         changes = [*filter(None, arguments.run_changes.split(","))]
         interval_s = arguments.duration_s / (len(changes) + 1)

@@ -13,16 +13,28 @@ from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
+import psutil
 from proxy import HOST, Link, ProxyEndpoint
 
 HARNESS_DIRECTORY = Path(__file__).absolute().parent
 CLIENT_SOURCES = ["learner-0-0", "learner-0-1", "operator-0-0"]
 # It connects without a proxy.
 OBSERVER = "observer-0-0"
+THROTTLE_PERIOD_S = 0.1
 
 
 class ScenarioTimeoutError(Exception):
     """A condition did not hold within its timeout."""
+
+
+def throttle_processes(processes, share, period_count=20):
+    """It runs in a thread, since a busy event loop would stretch the periods."""
+    phases = (signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)
+    for signal_number, phase_share in phases * period_count:
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+        time.sleep(phase_share * THROTTLE_PERIOD_S)
 
 
 async def wait_until(condition, description, timeout_s=60.0, interval_s=0.1):
@@ -265,6 +277,20 @@ class Cluster:
             if process := self.processes.get(name):
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(process.pid, signal_number)
+
+    async def throttle_appliers(self, share):
+        """Stop each replica's applier for all but `share` of the time."""
+        while True:
+            appliers = await asyncio.to_thread(self.list_appliers)
+            await asyncio.to_thread(throttle_processes, appliers, share)
+
+    def list_appliers(self):
+        appliers = []
+        for child in psutil.Process().children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if "rollex.ledger.replica.applier_process" in child.cmdline():
+                    appliers.append(child)
+        return appliers
 
     async def kill_processes(self, *names):
         self.signal_processes(signal.SIGKILL, *names)
