@@ -212,11 +212,12 @@ def test_standby_replaces_a_host_that_polls_and_makes_no_progress(is_audit):
 def test_standby_replaces_a_host_until_it_reports_something_other_than_an_error(is_audit):
     scenario = Scenario(is_audit, "ab", standby_hosts="b")
     scenario.spend_repeat_budget()
-    others = [scenario.submit_sample(scenario.add_volunteer()) for _ in range(3)]
+    others = [scenario.submit_sample(scenario.add_volunteer()) for _ in range(4)]
     scenario.cast_vote(FIRST, ERROR)
     assert others[0] in scenario.take_samples(SECOND, 2)
     scenario.cast_votes(FIRST, scenario.take_samples(FIRST, 1), is_audit)
-    assert others[2] not in scenario.take_samples(SECOND)
+    assert others[3] not in scenario.take_samples(SECOND)
+    assert others[3] in scenario.take_samples(FIRST)
 
 
 @each_kind
