@@ -98,5 +98,3 @@ class BatchState(Struct):
     latest_metrics: dict[str, float] = {}
     signal_gap: SignalGap = field(default_factory=SignalGap)
     score_status_counts_at_signal: dict[str, int] = {}
-    # The reductions of `task_limit` that have not reached the backlog yet.
-    pending_reduction: float = 0.0

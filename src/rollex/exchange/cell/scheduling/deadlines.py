@@ -7,7 +7,7 @@ If they all wait for it, the learner first idles, and then cannot take them all
 
 from itertools import islice
 
-from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, VERIFIED
+from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED
 from rollex.exchange.cell.state import CellState
 
 _SCANS_PER_STEP = 16
@@ -17,8 +17,10 @@ _MAX_VISITED_SAMPLES = 512
 
 def count_excess_due_samples(state: CellState) -> float:
     """Return how many samples the open step must take beyond its claims and complete groups."""
-    waiting_count = state.state_counts[VERIFIED] - state.batches.complete_sample_count
-    return waiting_count - state.settings.max_batch_samples
+    if not (due_count := state.scheduling.due_sample_count):
+        return -float("inf")
+    taken_count = sum(state.batches.step.lag_counts) + state.state_counts[CLAIMED]
+    return due_count - taken_count - state.batches.complete_sample_count
 
 
 def scan_deadlines_if_due(state: CellState) -> None:

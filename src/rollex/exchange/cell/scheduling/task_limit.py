@@ -149,11 +149,7 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
     gain = _BACKLOG_GAIN * min(1.0, consumed_count / limit)
     backlog_share = _FULL_STEP_BACKLOG_SHARE if fill >= _MIN_FULL_STEP_FILL else _BACKLOG_SHARE
     correction = gain * (backlog_share * consumed_count - spare_count)
-    previous_limit = limit
-    state.batches.pending_reduction *= 1 - 0.5 * min(1.0, consumed_count / limit)
     if correction < 0:
-        excess_count = spare_count - _BACKLOG_SHARE * consumed_count
-        correction = min(correction, -0.4 * (excess_count - state.batches.pending_reduction))
         # An earlier reduction must take effect first.
         if count_active_tasks(state) < limit + settings.group_size:
             limit += correction
@@ -171,8 +167,6 @@ def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> No
     if state.version > 0 and step.is_limited:
         used_limit = min(limit, count_active_tasks(state) + consumed_count)
         limit = max(limit, _add_missed_tasks(state, used_limit))
-    pending_reduction = state.batches.pending_reduction + previous_limit - limit
-    state.batches.pending_reduction = max(0.0, pending_reduction)
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
     state.scheduling.task_limit = max(min_limit, round(min(limit, max_limit)))
