@@ -161,7 +161,9 @@ class Offer:
         if group.failed_accounts_by_task:
             task_ids = list_retryable_tasks(state, group, worker.account) or open_ids
         task_ids = task_ids[: self._share if self._share < limit else limit]
-        if group.avoided_worker_id is not None and task_ids and self._session.delivery_credit:
+        # A session that gets the task only because no other takes it must not hold up the next.
+        is_reopened = group.avoided_worker_id is not None and bool(task_ids)
+        if is_reopened and _can_retry_group(state, self._session, group, is_drawn=True):
             state.scheduling.last_retry_at_ms = state.time_ms
         for task_id in task_ids:
             sample = create_sample(state, worker, group, task_id, self._version)
@@ -189,7 +191,7 @@ class Offer:
             # Not after a timeout: the worker may still reveal the lost lease's sample.
             if state.scheduling.online_worker_count == 1 and group.reported_failures:
                 return True
-            if not _can_retry_group(state, session, group, is_drawn or is_overdue):
+            if not _can_retry_group(state, session, group, is_drawn):
                 return False
         token_budget = session.tokens_per_ms * self._available_ms
         return (
@@ -226,7 +228,8 @@ def _must_wait_for_credit(state: CellState, session: Session) -> bool:
     earlier deliveries suffice, so that a few slow sessions cannot keep a reconnected fleet idle.
     """
     retry_at_ms = state.scheduling.last_retry_at_ms
-    if retry_at_ms is None or retry_at_ms <= _compute_overdue_time_ms(state):
+    is_queue_moving = retry_at_ms is not None and retry_at_ms > _compute_overdue_time_ms(state)
+    if session.delivery_credit or not is_queue_moving:
         return False
     worker = state.workers[session.worker_id]
     is_proven = len(session.leases) < worker.acknowledged_count and is_reliable(worker)
