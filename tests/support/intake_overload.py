@@ -5,6 +5,7 @@ Each stage is a FIFO server with a rate in samples a second, which a test may ch
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 from collections import deque
@@ -28,7 +29,7 @@ from tests.support.virtual_time import VirtualLoop
 # Of the leader's time for a sample, the share that its seal takes.
 _SEAL_SHARE = 0.04
 _HEARTBEAT_INTERVAL_MS = 5000
-_PAYLOAD = bytes(16_000)
+_PAYLOAD_BYTES = 16_000
 
 
 class Stage:
@@ -68,7 +69,7 @@ class Gateway:
             self.loop.create_task(service.run())
 
     async def put_blobs(self, blobs, digests):
-        count = sum(map(len, blobs)) // len(_PAYLOAD)
+        count = sum(map(len, blobs)) // _PAYLOAD_BYTES
         self._cpu.rate = self.cell.stages[IntakeStage.GATEWAYS].rate / len(self.cell.gateways)
         await asyncio.sleep(self._cpu.add_work(count) / 1000)
         await asyncio.sleep(self.link.add_work(count) / 1000)
@@ -111,12 +112,14 @@ class Worker:
             if lease.sample_id > self.last_sample_id:
                 self.last_sample_id = lease.sample_id
                 self.free_slot_count -= 1
-                duration_s = self.cell.lease_s * self.cell.world.random.uniform(0.5, 1.5)
+                duration_s = self.cell.draw_lease_duration_s()
                 self.gateway.loop.call_later(duration_s, self.finish_lease, lease)
 
     def finish_lease(self, lease):
         on_result = partial(self.handle_result, self.cell.world.now)
-        self.gateway.intake.submit_reveal(self.volunteer.create_reveal(lease), _PAYLOAD, on_result)
+        reveal = self.volunteer.create_reveal(lease, payload_size=_PAYLOAD_BYTES)
+        payload = reveal.payload_digest.ljust(_PAYLOAD_BYTES)
+        self.gateway.intake.submit_reveal(reveal, payload, on_result)
         self.cell.pending_count += 1
         self.free_slot_count += 1
         self.send_demand()
@@ -131,17 +134,23 @@ class Worker:
 class Cell:
     """The fleet offers `offered_rate` samples a second, and the learner takes all of them."""
 
-    def __init__(self, offered_rate, lease_s, step_s, gateway_count=3, slot_count=8):
+    def __init__(self, offered_rate, lease_s, step_s, gateway_count=3, slot_count=8, **settings):
         self.world = World(0)
         self.world.ms_per_tick, self.lease_s, self.step_s = 1, lease_s, step_s
-        self.harness = Harness(group_size=4, min_batch_samples=4, max_batch_samples=100_000)
+        defaults = {"group_size": 4, "min_batch_samples": 4, "max_batch_samples": 100_000}
+        self.harness = Harness(**defaults | settings)
         self.stages = {stage: Stage(self.world) for stage in IntakeStage}
         self.gateways = [Gateway(self) for _ in range(gateway_count)]
         self.workers, self.latencies_s, self.pending_count, self.trained_count = [], [], 0, 0
+        # The next step then starts with `harness.settings`.
+        self.restarts_learner = False
         for index in range(round(offered_rate * lease_s / slot_count)):
             self.workers.append(Worker(self.gateways[index % gateway_count], slot_count))
         self.world.start_process(self._run_ticks())
         self.world.start_process(self._run_learner())
+
+    def draw_lease_duration_s(self):
+        return self.lease_s * self.world.random.uniform(0.5, 1.5)
 
     def apply(self, command):
         self.harness.time_ms = self.world.now
@@ -161,6 +170,7 @@ class Cell:
         latencies_s = sorted(self.latencies_s) or [math.inf]
         return SimpleNamespace(
             trained_rate=self.trained_count / duration_s,
+            latencies_s=latencies_s,
             p99_s=latencies_s[len(latencies_s) * 99 // 100],
             max_pending_count=max(pending_counts),
             max_follower_lag_s=max(lags_ms) / 1000,
@@ -175,18 +185,21 @@ class Cell:
             self.world.schedule(self.add_entry(0), self.apply, tick)
 
     def _run_learner(self):
-        """It seals a step's samples in one burst, which delays the reveals behind it."""
+        """It seals a step's samples in one burst, which delays the reveals, and then trains."""
         harness = self.harness
-        while True:
+        for step in itertools.count():
             for _ in range(self.step_s):
                 yield 1000
                 harness.rescore_all()
+            if step:
+                harness.publish()
+            if self.restarts_learner:
+                harness.epoch, self.restarts_learner = harness.open_session().epoch, False
             count = 0
             while samples := harness.consume():
                 count += len(samples)
             self.add_entry(_SEAL_SHARE * count)
             self.trained_count += count
-            harness.publish()
 
 
 @contextlib.contextmanager

@@ -39,10 +39,11 @@ R = TypeVar("R")
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
 _STAGE_NAMES = {
-    IntakeStage.GATEWAYS: "gateways",
-    IntakeStage.STORES: "blob stores",
-    IntakeStage.LEDGER: "ledger leader",
-    IntakeStage.FOLLOWERS: "ledger followers",
+    IntakeStage.GATEWAYS: "overloaded gateways",
+    IntakeStage.STORES: "overloaded blob stores",
+    IntakeStage.LEDGER: "overloaded ledger leader",
+    IntakeStage.FOLLOWERS: "overloaded ledger followers",
+    IntakeStage.DISK_LIMIT: "space that checkpoints free within run.retention.disk_limit_mb",
 }
 
 
@@ -322,7 +323,7 @@ def _list_overload_problems(cell: CellStatus) -> Iterator[str]:
     if cell.run is not None and cell.overload_latency_s is not None:
         yield f"the ledger is overloaded, and answers after {cell.overload_latency_s:.0f} s"
     if cell.run is not None and cell.run.slow_stage is not None:
-        yield f"leases follow the rate of the overloaded {_STAGE_NAMES[cell.run.slow_stage]}"
+        yield f"leases follow the rate of the {_STAGE_NAMES[cell.run.slow_stage]}"
 
 
 def _list_redundancy_problems(cell: CellStatus) -> Iterator[str]:

@@ -60,12 +60,13 @@ Increment = tuple[int, Natural, int]
 
 
 class IntakeStage(StrEnum):
-    """A stage between a reveal and its acknowledgement, or the followers that apply it later."""
+    """A stage between a reveal and its acknowledgement, or a later one that must keep up."""
 
     GATEWAYS = "gateways"
     STORES = "stores"
     LEDGER = "ledger"
     FOLLOWERS = "followers"
+    DISK_LIMIT = "disk_limit"
 
 
 class IntakeDelay(Struct, array_like=True, frozen=True, order=True, gc=False):

@@ -3,9 +3,12 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.admin.status import CellStatus, ClusterStatus
+from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.protocol.operations import IntakeStage
+from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import check_invariants
 from tests.support.intake_overload import run_cell
 
@@ -46,6 +49,38 @@ def test_cell_keeps_the_rate_of_its_slowest_stage(stage):
         assert problem.endswith(SHARED_STAGES[stage])
         assert_nobody_is_charged(cell)
         check_invariants(cell.harness.state)
+
+
+def test_steps_are_even_at_the_disk_limit():
+    retention = RetentionSettings(disk_limit_mb=45)
+    with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:
+        cell.run_for(15 * STEP_S)
+        results, blobs = [], cell.harness.state.blobs
+        for _ in range(12):
+            results.append(cell.run_for(STEP_S))
+            assert blobs.pinned_bytes <= 1e6 * retention.disk_limit_mb * BLOB_SHARE_OF_DISK
+        rates = [result.trained_rate for result in results]
+        assert min(rates) >= 0.85 * max(rates) >= 0.85 * CAPACITY
+        assert results[-1].status.slow_stage is IntakeStage.DISK_LIMIT
+        assert_nobody_is_charged(cell)
+
+        harness = cell.harness
+        harness.settings = replace(harness.settings, retention=RetentionSettings(disk_limit_mb=450))
+        cell.restarts_learner = True
+        cell.run_for(6 * STEP_S)
+        result = cell.run_for(3 * STEP_S)
+        assert result.trained_rate >= 1.9 * CAPACITY
+        assert result.status.slow_stage is None
+
+
+def test_rate_returns_soon_after_a_loss_of_capacity_has_ended():
+    with create_cell(load=2) as cell:
+        cell.run_for(3 * STEP_S)
+        cell.stages[IntakeStage.STORES].rate = CAPACITY
+        cell.run_for(8 * STEP_S)
+        cell.stages[IntakeStage.STORES].rate = math.inf
+        cell.run_for(8 * LEASE_S)
+        assert len(cell.run_for(LEASE_S).latencies_s) >= 1.8 * CAPACITY * LEASE_S
 
 
 def test_budget_ends_once_the_capacity_has_returned():

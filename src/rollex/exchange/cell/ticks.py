@@ -6,6 +6,7 @@ from rollex.exchange.cell.retention import archive, compaction
 from rollex.exchange.cell.scheduling import (
     admission,
     deadlines,
+    disk_pacing,
     intake_budget,
     leases,
     offers,
@@ -32,6 +33,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= reclamation.mark_late_leases(state, 2 * limit)
     shares.advance_period(state)
     intake_budget.update_intake_budget(state, command)
+    disk_pacing.update_disk_pace(state)
     tasks.renew_reissue_delay_bound(state)
     volunteer_checks.cancel_overdue_volunteer_checks(state, limit)
     enrollment_pacing.drop_paid_debt(state)

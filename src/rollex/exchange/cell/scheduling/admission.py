@@ -9,6 +9,7 @@ from rollex.exchange.cell.retention.disk_space import (
     get_blob_limit_bytes,
 )
 from rollex.exchange.cell.scheduling.deadlines import count_excess_due_samples
+from rollex.exchange.cell.scheduling.disk_pacing import is_disk_pace_exceeded
 from rollex.exchange.cell.scheduling.intake_budget import is_intake_budget_spent
 from rollex.exchange.cell.scheduling.task_limit import (
     adapt_task_limit,
@@ -40,10 +41,12 @@ def find_admission_block(state: CellState, *, has_task_limit: bool = True) -> Wa
         return WaitReason.LEARNER_BUSY
     if state.verification.is_behind:
         return WaitReason.VERIFIERS_BUSY
-    if settings.retention.disk_limit_mb and count_free_bytes(state) <= 0:
+    is_full = settings.retention.disk_limit_mb and count_free_bytes(state) <= 0
+    if is_full or is_disk_pace_exceeded(state):
         # Only a publication frees space, so the open step gets what it needs in any case.
-        is_exempt = _is_step_short_of_tasks(state) or _is_claim_short_of_tasks(state)
-        return None if is_exempt else WaitReason.DISK_FULL
+        if _is_step_short_of_tasks(state) or _is_claim_short_of_tasks(state):
+            return None
+        return WaitReason.DISK_FULL if is_full else WaitReason.SERVERS_BUSY
     return None
 
 

@@ -30,9 +30,9 @@ _MAX_REDUCTION, _INCREASE_MS = 0.8, 300
 # Without a backlog, leases have at least this share of the rate at the last standing queue.
 _MIN_CAPACITY_SHARE, _MIN_LEASES_PER_MS = 0.95, 0.001
 # Growth accelerates after this many lease durations without congestion, by this much in each.
-_ACCELERATION_DURATIONS, _ACCELERATION, _MAX_GROWTH = 3, 0.05, 0.25
-# It does so after one while the rate is below this share of a recent capacity.
-_RECOVERY_SHARE, _CAPACITY_MEMORY_MS = 0.85, 600_000
+_ACCELERATION_DURATIONS, _ACCELERATION, _MAX_GROWTH = 3, 0.05, 0.3
+# Below this share of a recent rate, it is this much higher after one such lease duration.
+_RECOVERY_SHARE, _RECOVERY_GROWTH, _CAPACITY_MEMORY_MS = 0.85, 0.15, 600_000
 # Congestion cancels this many times its duration of that time.
 _CONGESTION_WEIGHT = 3
 # The budget ends once it has refused nothing for this many lease durations or steps.
@@ -61,7 +61,9 @@ def find_slow_stage(state: CellState) -> IntakeStage | None:
     budget = state.scheduling.intake
     is_recent = state.time_ms - budget.spent_at_ms <= _MIN_REPORTED_MS
     is_lasting = budget.spent_at_ms - budget.started_at_ms >= _MIN_REPORTED_MS
-    return budget.stage if budget.max_sample_id is not None and is_recent and is_lasting else None
+    if budget.max_sample_id is not None and is_recent and is_lasting:
+        return budget.stage
+    return None if state.scheduling.disk_pace is None else IntakeStage.DISK_LIMIT
 
 
 def is_delayed_by_intake(state: CellState, sample: Sample) -> bool:
@@ -91,7 +93,7 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
         if budget.congested_ms < _START_AFTER_MS:
             return
         budget.max_sample_id = float(state.last_sample_id)
-        budget.capacity_per_ms = budget.samples_per_ms
+        budget.capacity_per_ms = budget.peak_capacity_per_ms = budget.samples_per_ms
         budget.started_at_ms = budget.spent_at_ms = state.time_ms
         budget.quiet_ms = 0
     if (credit := budget.max_sample_id - state.last_sample_id) <= 0:
@@ -106,6 +108,9 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
         earned_count *= 1 + _compute_growth(budget, lease_ms)
     elif (is_standing := budget.congested_ms >= standing_ms) or delay_ms > _MAX_BURST_DELAY_MS:
         if is_standing and has_backlog:
+            if budget.is_recovering:
+                # The earlier rate is still out of reach.
+                budget.peak_capacity_per_ms, budget.is_recovering = 0.0, False
             budget.capacity_per_ms = budget.samples_per_ms
             budget.peak_capacity_per_ms = max(budget.peak_capacity_per_ms, budget.capacity_per_ms)
         if is_standing and not was_standing:
@@ -126,9 +131,12 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
 
 
 def _compute_growth(budget: IntakeBudget, lease_ms: float) -> float:
-    is_recovering = budget.samples_per_ms < _RECOVERY_SHARE * budget.peak_capacity_per_ms
-    duration_count = budget.quiet_ms / lease_ms - (1 if is_recovering else _ACCELERATION_DURATIONS)
-    return min(_INCREASE_MS / lease_ms + _ACCELERATION * max(0.0, duration_count), _MAX_GROWTH)
+    duration_count = max(0.0, budget.quiet_ms / lease_ms - _ACCELERATION_DURATIONS)
+    growth = _INCREASE_MS / lease_ms + _ACCELERATION * duration_count
+    is_reduced = budget.samples_per_ms < _RECOVERY_SHARE * budget.peak_capacity_per_ms
+    if is_reduced and budget.quiet_ms >= lease_ms:
+        budget.is_recovering, growth = True, growth + _RECOVERY_GROWTH
+    return min(growth, _MAX_GROWTH)
 
 
 def _count_ended_leases(state: CellState, tick: Tick) -> tuple[int, int]:

@@ -172,6 +172,8 @@ class IntakeBudget(Struct):
     samples_per_ms: float = 0.0
     capacity_per_ms: float = 0.0
     peak_capacity_per_ms: float = 0.0
+    # Whether leases have grown toward that maximum since the last standing queue.
+    is_recovering: bool = False
     # By how much the recent reductions will still lower the delay.
     drained_ms: float = 0.0
     # For how long there has been congestion, and for how long hardly any.
@@ -180,6 +182,20 @@ class IntakeBudget(Struct):
     # The cause of most of the recent congestion, and its lead over the others.
     stage: IntakeStage = IntakeStage.LEDGER
     stage_vote_count: int = 0
+
+
+class DiskPace(Struct, gc=False):
+    """See `disk_pacing.py`. Each checkpoint starts a new one."""
+
+    leases_per_ms: float
+    # No group opens once `last_sample_id` has reached this.
+    max_sample_id: float
+    checkpoint_version: int
+    started_at_ms: int
+    updated_at_ms: int
+    # The least free space, in samples, and the credit that was lost while there was none.
+    min_free_count: float
+    missed_count: float = 0.0
 
 
 class RecentValues(Struct, array_like=True):
@@ -269,3 +285,6 @@ class SchedulingState(Struct):
     initial_unsealed_count: int = 0
     # When a session with a delivery credit last took a reopened task, if one has.
     last_retry_at_ms: int | None = None
+    disk_pace: DiskPace | None = None
+    # The checkpoint since which that pace or the disk limit has refused leases, if either has.
+    disk_limited_checkpoint: int | None = None
