@@ -197,6 +197,8 @@ def _merge_gateway_delays(state: CellState) -> IntakeDelay:
     limit_ms, budget = _MAX_DELAY_RATIO * median.latency_ms, state.scheduling.intake
     if budget.max_sample_id is not None and budget.stage is IntakeStage.GATEWAYS:
         # Each process is a bottleneck of its own, so the backlog moves from one to another.
+        # The slowest counts more, since its reveals set the tail of the latency.
+        reports += reports[-1:] * (len(reports) // 2)
         median, limit_ms = reports[-1], reports[-1].latency_ms
     return IntakeDelay(
         sum(min(each.latency_ms, limit_ms) for each in reports) // len(reports),
