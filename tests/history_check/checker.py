@@ -1128,9 +1128,16 @@ class Run:
             )
         }
 
+    def is_audited_for_ban(self, reveal, assigned_at):
+        """A ban re-executes all unconsumed samples of its account, however old they are."""
+        seal = self.seals.get(reveal["sample_id"])
+        end = min(assigned_at, seal[0]["time"] if seal else math.inf)
+        names = self.history.names_by_account[reveal["account"]]
+        return any(t < end for name in names for t in self.history.ban_causes[name])
+
     def check_kept_trust(self):
         """An honest worker with a high reputation stays at the floor, if its account has no ban."""
-        extra_ids, spare_ids = set(), set()
+        extra_ids, spare_ids, assigned_times = set(), set(), {}
         floor = self.history.settings.get("verification.min_audit_rate", 0.05)
         for event in self.events["audits_assigned"]:
             sample_ids = event["sample_ids"]
@@ -1143,6 +1150,8 @@ class Run:
                 or self.find_verdict_time(key, True, (*DISPUTING_OUTCOMES, "pass")) > event["time"]
             )
             spare_ids.update(sample_ids[queued_count:])
+            for key in sample_ids[:queued_count]:
+                assigned_times.setdefault(key, event["time"])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
         extra_ids -= self.list_contradicted_ids()
         for name, reveals in self.list_trusted_reveals().items():
@@ -1154,6 +1163,7 @@ class Run:
                 if reveal["sample_id"] in extra_ids
                 and reveal["time"] > probation_end
                 and self.draw_uniform(reveal["sample_id"]) >= floor
+                and not self.is_audited_for_ban(reveal, assigned_times[reveal["sample_id"]])
             ]
             self.counts["unexplained_audits"] += len(indexes)
             # The probation explains the first audits that a forfeit would cause.

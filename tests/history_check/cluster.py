@@ -280,7 +280,7 @@ class Cluster:
 
     async def throttle_appliers(self, share):
         """Stop each replica's applier for all but `share` of the time."""
-        while True:
+        while share < 1:
             appliers = await asyncio.to_thread(self.list_appliers)
             await asyncio.to_thread(throttle_processes, appliers, share)
 
