@@ -3,7 +3,7 @@
 **Problem.** Three 8-core machines should carry 15,000 samples a second, as three cells. Each store took 160 µs a sample with 40,000 workers
 ([time-breakdown-registry.md](time-breakdown-registry.md)), and more when cells shared a machine. The aim was half of that.
 
-**Result: missed.** The changes save about a fifth on one machine. On separate machines the gain is smaller than the difference between hosts.
+**Result: missed.** The changes save about a fifth on one machine. That machine was saturated. On separate machines with idle cores they saved 3%, so the two that add latency now apply only while writes are slow.
 
 ## Method
 
@@ -40,7 +40,7 @@ The last row is a property of virtual machines that return free memory to their 
 The last row shows no gain, because tmpfs reuses freed pages at once and few packs were affected. I kept it for the roofline's last row, which it avoids at the limit.
 
 **Mistake:** the commit interval first followed the size of the last commit (`0122a677`, `2bb79da4`). At Beacon's load a few large puts then used up the burst allowance, and the
-median put took 15 and 17 ms instead of 10 and 7, on a noisy host. It now follows the rate of the last second, and is unchanged up to 20 MiB/s.
+median put took 15 and 17 ms instead of 10 and 7, on a noisy host.
 
 ## On separate machines
 
@@ -54,6 +54,13 @@ Each figure is the sum of a machine's stores, on three machines. The runs had di
 
 In the first row the appliers took 24% more time in the second run, so its hosts were probably slower. In the last row the higher rate explains part of the difference.
 Commits fell from 200 a second and store to 68.
+
+**The only comparison on the same machines** was with 0.7.0, at 4,540 a second in one cell, with half of the cores idle: 182, 157 and 192 µs, against 196, 148 and 171. That is 3% less, although
+the median acknowledgement took 90 ms instead of 57, of which the two intervals explain about 15. **So my guess that fixed costs per put and per commit dominate there was wrong.** The event loop's time did not change. It is lower on a saturated machine
+at the same rate per store (80 µs against 110), which suggests that it wakes for each packet, with cold caches.
+
+A cell's rate cannot tell an idle machine from one that three cells saturate, but latency can. The write interval now stays within 1.5 times a write's latency, and the commit interval is twice a commit's duration, from 5 to 15 ms.
+In those runs a write took 10 to 17 ms on idle machines and 30 to 40 on saturated ones, and a commit 1.3 to 2.6 ms and 3.5 to 7. The tables predate this rule.
 
 ## Tried without enough gain
 

@@ -201,7 +201,8 @@ class IntakeQueue:
         )
 
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
-        self._write_interval.record_write(len(reveals), time.monotonic())
+        latency_s = self.store_calls.get_latency_s()
+        self._write_interval.record_write(len(reveals), time.monotonic(), latency_s)
         self._reveals.interval_s = self._write_interval.duration_s
         self._operations.interval_s = _WRITE_INTERVALS_PER_COMMAND * self._reveals.interval_s
         while reveals:

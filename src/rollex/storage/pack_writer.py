@@ -30,10 +30,10 @@ MAX_QUEUED_BYTES = 64 * 2**20
 WRITE_RETRY_DELAY_S = 0.1
 # A queue may run this many commits ahead of `commit_interval_s`, so a light load never waits.
 COMMIT_BURST_COUNT = 20
-# Above this rate, the interval grows in proportion, up to the factor (journal/store-cpu.md).
-# It does not after a commit of half of MAX_GROUP_BYTES, or it would bound the throughput.
-HEAVY_LOAD_BYTES_PER_S, MAX_INTERVAL_FACTOR = 20 * 2**20, 3
-RATE_TIME_CONSTANT_S = 1.0
+# Slow commits show a busy machine. The interval then grows, up to the factor, so that they take
+# this share of the time (journal/store-cpu.md). It does not after a commit of half of
+# MAX_GROUP_BYTES, or it would bound the throughput.
+COMMIT_SHARE_OF_TIME, MAX_INTERVAL_FACTOR = 0.5, 3
 # The share of a pack that is written before the next one is prepared.
 PREPARATION_START_SHARE = 0.125
 
@@ -87,8 +87,7 @@ class PackWriter:
         self._prepares_packs = prepares_packs
         self._next_pack: asyncio.Task[Pack | None] | None = None
         self._commit_interval_s = commit_interval_s
-        self._next_commit_at = self._committed_at = -math.inf
-        self._bytes_per_s = 0.0
+        self._next_commit_at = -math.inf
         self._is_failing = False
         self._callback_error: Exception | None = None
         self._written_bytes = _WRITTEN_BYTES.labels(queue_name)
@@ -162,17 +161,14 @@ class PackWriter:
             duration_s = time.monotonic() - started_at
             finish_group = partial(self._finish_group, pack, len(group), locations, duration_s)
             loop.call_soon_threadsafe(self._run_callback, finish_group)
-            self._limit_commit_rate(group_bytes)
+            self._limit_commit_rate(group_bytes, duration_s)
 
-    def _limit_commit_rate(self, group_bytes: int) -> None:
+    def _limit_commit_rate(self, group_bytes: int, duration_s: float) -> None:
         now, interval_s = time.monotonic(), self._commit_interval_s
         earliest_at = now - COMMIT_BURST_COUNT * interval_s
-        self._bytes_per_s *= math.exp((self._committed_at - now) / RATE_TIME_CONSTANT_S)
-        self._bytes_per_s += group_bytes / RATE_TIME_CONSTANT_S
-        self._committed_at = now
         if group_bytes < MAX_GROUP_BYTES / 2:
-            load = self._bytes_per_s / HEAVY_LOAD_BYTES_PER_S
-            interval_s *= min(max(load, 1), MAX_INTERVAL_FACTOR)
+            max_interval_s = MAX_INTERVAL_FACTOR * interval_s
+            interval_s = min(max(duration_s / COMMIT_SHARE_OF_TIME, interval_s), max_interval_s)
         self._next_commit_at = max(self._next_commit_at, earliest_at) + interval_s
         if self._next_commit_at > now:
             time.sleep(self._next_commit_at - now)

@@ -5,10 +5,12 @@ import pytest
 from rollex.gateway.write_interval import WriteInterval
 
 
-def record_load(interval: WriteInterval, samples_per_write: int, start_s: float) -> None:
+def record_load(
+    interval: WriteInterval, samples_per_write: int, start_s: float, latency_s: float = 1.0
+) -> None:
     """Record 20 writes a second for 20 s."""
     for index in range(400):
-        interval.record_write(samples_per_write, start_s + index / 20)
+        interval.record_write(samples_per_write, start_s + index / 20, latency_s)
 
 
 @pytest.mark.parametrize(
@@ -19,6 +21,13 @@ def test_interval_follows_the_cell_load(process_count, samples_per_write, expect
     interval = WriteInterval(process_count)
     record_load(interval, samples_per_write, 0)
     assert interval.duration_s == pytest.approx(expected_s, rel=0.02)
+
+
+@pytest.mark.parametrize(("latency_s", "expected_s"), [(0.005, 0.015), (0.02, 0.03), (0.1, 0.06)])
+def test_interval_grows_only_with_the_latency_of_the_stores(latency_s, expected_s):
+    interval = WriteInterval(10)
+    record_load(interval, 24, 0, latency_s)
+    assert interval.duration_s == pytest.approx(expected_s)
 
 
 def test_interval_returns_to_its_minimum_after_a_peak():

@@ -13,7 +13,7 @@ from rollex.storage import pack_writer
 from rollex.storage.blob_batch import PUBLIC_FLAG
 from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
-from rollex.storage.pack_file import BLOCK_BYTES
+from rollex.storage.pack_file import BLOCK_BYTES, Pack
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
 from tests.support.stores import FaultyDisk
@@ -208,15 +208,21 @@ async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None
     assert finished
 
 
-@pytest.mark.parametrize(("blob_bytes", "expected_wait_s"), [(0, 1), (2**20, 3), (2**21, 1)])
+@pytest.mark.parametrize(
+    ("blob_bytes", "duration_s", "expected_wait_s"),
+    [(0, 0, 1), (0, 0.25, 0.75), (0, 1, 1), (0, 2, 1), (2**21, 0.75, 0.25)],
+)
 async def test_only_commits_beyond_the_burst_wait_for_the_interval(
-    tmp_path: Path, monkeypatch, blob_bytes: int, expected_wait_s: float
+    tmp_path: Path, monkeypatch, blob_bytes: int, duration_s: float, expected_wait_s: float
 ) -> None:
-    monkeypatch.setattr(pack_writer, "HEAVY_LOAD_BYTES_PER_S", 2**17)
     clock = mock.Mock(**{"monotonic.return_value": 0.0})
 
     def advance_clock(duration_s: float) -> None:
         clock.monotonic.return_value += duration_s
+
+    def append_slowly(pack, blobs, append_record=Pack.append_record):
+        advance_clock(duration_s)
+        return append_record(pack, blobs)
 
     clock.sleep.side_effect = advance_clock
     queue = WriteQueue(tmp_path)
@@ -226,6 +232,7 @@ async def test_only_commits_beyond_the_burst_wait_for_the_interval(
         for index in range(pack_writer.COMMIT_BURST_COUNT):
             assert await queue.write_blob(b"burst %d" % index) is None
         clock.sleep.assert_not_called()
+        monkeypatch.setattr(Pack, "append_record", append_slowly)
         for index in range(3):
             assert await queue.write_blob(bytes(blob_bytes) + b"paced %d" % index) is None
         expected_call = mock.call(expected_wait_s)
