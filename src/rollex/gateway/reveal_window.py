@@ -7,7 +7,7 @@ waits in the gateway, where seals and verdicts can pass it (journal/intake-budge
 # As in FAST TCP, each round trip scales the window toward `_TARGET_DELAY_S` and adds
 # `_MIN_WINDOW_COUNT`, which gives the processes that have a backlog equal shares.
 _MIN_WINDOW_COUNT, _MAX_WINDOW_COUNT = 32, 1024
-_TARGET_DELAY_S = 0.4
+_TARGET_DELAY_S = 0.2
 _MAX_GROWTH = 2.0
 
 
