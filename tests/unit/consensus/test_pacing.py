@@ -98,7 +98,7 @@ def test_tick_carries_the_delays_of_the_leader_and_of_the_more_current_follower(
     assert commit_tick(8200).apply_delay_ms == 0
 
 
-@pytest.mark.parametrize(("is_urgent", "max_delay_ms"), [(False, 25), (True, 0)])
+@pytest.mark.parametrize(("is_urgent", "max_delay_ms"), [(False, 15), (True, 0)])
 def test_busy_leader_delays_the_next_batch_unless_a_command_is_urgent(is_urgent, max_delay_ms):
     core = create_leader()
     for _ in range(100):

@@ -23,7 +23,7 @@ from rollex.protocol.queries import (
 )
 
 # Bound the queries that one node sends to the root, with and without waiting calls.
-_MIN_INTERVAL_S = 0.02
+_MIN_INTERVAL_S = 0.015
 _IDLE_INTERVAL_S = 0.5
 # Longer than the idle interval and an election in cell 0.
 _SILENCE_TIMEOUT_S = 1.5
