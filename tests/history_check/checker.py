@@ -43,6 +43,8 @@ FAULT_DIAGNOSIS = re.compile(
 )
 # A move is suspended after this long without a report of its destination, or without a version.
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
+# It also stays suspended this long after the learner has reported its destination as unreachable.
+UNREACHABLE_CELL_S = CELL_TIMEOUT_S + 60
 # A suspended move resumes within this time after its cause has ended.
 MOVE_RESUMPTION_S = 5.0
 MAX_SUSPENSION_COUNT = 3
@@ -382,6 +384,8 @@ class History:
         publications = [e for e in self.events["publish_returned"] if not e["is_replay"]]
         intervals = list_silences(reports, CELL_TIMEOUT_S)
         intervals += list_silences(publications, MIN_STALLED_STEP_S)
+        failures = (e for e in self.events["cell_unreachable"] if e["cell"] == cell_index)
+        intervals += [(event["time"], event["time"] + UNREACHABLE_CELL_S) for event in failures]
         changes = self.events["restore"] + self.events["new_run"]
         intervals += [(event["invoked_at"], event["time"]) for event in changes]
         return merge_intervals((start, end + MOVE_RESUMPTION_S) for start, end in intervals)

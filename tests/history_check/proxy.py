@@ -12,7 +12,7 @@ HOST = "127.0.0.1"
 FRAME_HEADER = struct.Struct("<IBBQ")
 REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
 RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
-RECORDED_COMMANDS |= {"CommitBatch", "ReportCell"}
+RECORDED_COMMANDS |= {"CommitBatch", "ReportCell", "ReportUnreachableCell"}
 QUORUM, VOTE_LIFETIME_S = 2, 5
 SHAPER_INTERVAL_S, MAX_SHAPED_BYTES = 0.01, 256 * 1024
 
@@ -70,6 +70,8 @@ class CommandRecorder:
         elif command[0] == "CreateRun":
             created_id = command[1]["description"]["run_id"].hex()
             record_event("run_secret", run_id=created_id, secret=command[4].hex())
+        elif command[0] == "ReportUnreachableCell":
+            record_event("cell_unreachable", cell=command[2])
 
     def count_votes(self, command, run_id=None, invoked_at=None):
         """Return the verdicts, with "suspected" for a failure that no other host shares so far.
@@ -97,6 +99,8 @@ class CommandRecorder:
         elif command[0] == "ReportCell":
             invoked_at = self.link.call_times[origin[1], origin[2]]
             record_event("cell_report", cell=command[1]["cell_index"], invoked_at=invoked_at)
+        elif command[0] == "ReportUnreachableCell":
+            record_event("cell_unreachable", cell=command[2])
         elif command[0] == "TakeChecks" and result["audits"]:
             sample_ids = [sample[0] for sample in result["audits"]]
             fields = {"sample_ids": sample_ids, "spare_count": result.get("spare_count", 0)}
