@@ -14,9 +14,10 @@
 
 The 5 s exist for a fleet without delivery credits. So an overdue task now needs a credit as long as a session with one has taken a reopened task in the last 5 s. Other sessions get new tasks meanwhile.
 If none is admitted and the step is overdue, a reliable worker may instead hold as many leases as it has ever delivered samples. Otherwise one slow key could keep a reconnected fleet off the tasks of a lost gateway.
-The script's third key gets 0 of 6, in 2 of 2 runs.
+The script's third key gets 0 of 6, in 3 of 3 runs.
 
 **What failed.** My first version let any key in while the step was overdue and admission was blocked. The third key's own demand blocks admission in a small cell, and it got 4 of 6.
+The second also kept a task's last holder and unreliable workers out, whose own takes then delayed the next group by 5 s. That stalled `test_blocked_checks.py` and `test_random_disk_use.py`.
 
 **What remains.** In that state, a colluder with a history of deliveries can take as many tasks from the head of the queue.
 

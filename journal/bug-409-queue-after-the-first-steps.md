@@ -9,6 +9,6 @@ although the samples had been delivered. That queue took over 15 steps to drain.
 
 **Fix.** A step takes incomplete groups early if later steps have no room for them, and samples that began to wait during a step count as supply. [capped-start.md](capped-start.md) has the options and each gain.
 
-**Cost.** 0.02 to 0.03 more of the samples are in split groups in such a run. The steps before the last two or three of the first version window stay short, since their groups may yet complete.
+**Cost.** The share of whole groups falls by up to 0.06 in such a run. The first steps stay short until one or two before the first groups expire, since their groups may yet complete.
 
 **Tests.** `tests/unit/exchange/test_deadlines.py` and `test_samples_that_begin_to_wait_for_their_groups_are_no_shortfall`.
