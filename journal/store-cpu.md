@@ -3,7 +3,7 @@
 **Problem.** Three 8-core machines should carry 15,000 samples a second, as three cells. Each store took 160 µs a sample with 40,000 workers
 ([time-breakdown-registry.md](time-breakdown-registry.md)), and more when cells shared a machine. The aim was half of that.
 
-**Result: missed.** The changes save about a fifth on one machine. That machine was saturated. On separate machines with idle cores they saved 3%, so the two that add latency now apply only while writes are slow.
+**Result: missed.** The changes save about a fifth on one machine. On separate machines with idle cores they saved 3%, so the two that add latency now apply only while writes are slow.
 
 ## Method
 
@@ -41,6 +41,8 @@ The last row shows no gain, because tmpfs reuses freed pages at once and few pac
 
 **Mistake:** the commit interval first followed the size of the last commit (`0122a677`, `2bb79da4`). At Beacon's load a few large puts then used up the burst allowance, and the
 median put took 15 and 17 ms instead of 10 and 7, on a noisy host.
+
+With 20,000 workers on one quiet machine, in three alternating runs of `bf51170a` and 0.7.0, the stores took 0.82 of the time, and the median acknowledgement 48 ms instead of 31.
 
 ## On separate machines
 
