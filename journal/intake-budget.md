@@ -45,6 +45,10 @@ Two changes came from runs with 80,000 and 130,000 workers:
 
 The window's target fell from 0.4 to 0.2 s (0c61ef6a), because a rank's seals are serial. The model has no serial seals, and showed no difference.
 
+**My regression.** A history check with throttled appliers and leases of 0.1 s left one cell at 2 to 19 samples a second for five minutes. Its apply delay came from fixed costs, so no reduction lowered it,
+and the measured capacity followed the rate down. In the model, a foreign queue of 0.5 s stopped all leases. An apply delay now counts as a backlog only once the window has made reveals wait, and 64 leases are always allowed
+(`test_delay_that_samples_do_not_cause_does_not_stop_the_leases`).
+
 ## Real processes
 
 Five cores of a shared 32-core machine; one run each. The first two are the reproductions of bugs 251 and 252.

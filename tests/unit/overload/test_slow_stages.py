@@ -118,6 +118,23 @@ def test_latency_is_not_taken_for_a_queue(stage):
         assert all(worker.tracker.wait_reason is None for worker in cell.workers)
 
 
+def test_delay_that_samples_do_not_cause_does_not_stop_the_leases():
+    with run_cell(0.5 * CAPACITY, 1, STEP_S, gateway_count=2, slot_count=4) as cell:
+        cell.run_for(STEP_S)
+        leader = cell.stages[IntakeStage.LEDGER]
+        # Other commands keep a queue of 0.5 s at the leader.
+        add_work = leader.add_work
+
+        def add_delayed_work(sample_count):
+            leader.busy_until_ms = max(leader.busy_until_ms, cell.world.now + 500)
+            return add_work(sample_count)
+
+        leader.add_work = add_delayed_work
+        cell.run_for(10 * STEP_S)
+        # The round trips of a lease's request leave its slot idle for part of the time.
+        assert cell.run_for(5 * STEP_S).trained_rate >= 0.2 * CAPACITY
+
+
 def test_one_slow_gateway_does_not_limit_the_others():
     with run_cell(1.5 * CAPACITY, LEASE_S, STEP_S, gateway_count=3, slot_count=4) as cell:
         cell.gateways[0].link.rate = 0.2 * CAPACITY

@@ -5,17 +5,18 @@ stable. Leases that follow acknowledgements instead have the slowest stage's rat
 delay only corrects how many are outstanding (journal/intake-budget.md).
 """
 
+from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.scheduling.state import IntakeBudget
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.commands import Tick
 from rollex.protocol.operations import IntakeDelay, IntakeStage
 from rollex.protocol.samples import Sample
 
-# A longer wait for the applier, or in the gateways for a write, is a backlog, and so congestion.
+# A longer wait in the gateways for a write is a backlog, and so congestion.
 _MAX_BACKLOG_MS = 300
 _APPLY_DELAY_SMOOTHING_MS = 400
-# A higher latency without a backlog may be a queue in a store, or a slow network or fsync. It is
-# congestion only while there is a budget, and only for this long.
+# Without a backlog, a higher latency or such an apply delay may have other causes than the samples,
+# such as a slow fsync. It is congestion only while there is a budget, and only for this long.
 _MAX_LATENCY_MS, _LATENCY_TRIAL_MS = 700, 120_000
 # Congestion starts the budget once it has lasted this long while samples were acknowledged.
 _START_AFTER_MS = 2000
@@ -40,6 +41,8 @@ _END_DURATIONS = 4
 _MIN_LEASE_MS, _MAX_LEASE_MS = 1000, 120_000
 # Followers apply in batches, so some lag is normal.
 _IGNORED_FOLLOWER_LAG_MS, _MAX_FOLLOWER_LAG_MS = 1000, 60_000
+# So few leases are not the cause of a delay.
+_MIN_LEASE_COUNT = 64
 _UPDATE_INTERVAL_MS = 100
 _MAX_REPORT_AGE_MS = 5000
 # A gateway process's delay counts up to this multiple of the median.
@@ -53,7 +56,11 @@ _MIN_REPORTED_MS = 10_000
 
 def is_intake_budget_spent(state: CellState) -> bool:
     max_sample_id = state.scheduling.intake.max_sample_id
-    return max_sample_id is not None and state.last_sample_id >= max_sample_id
+    return (
+        max_sample_id is not None
+        and state.last_sample_id >= max_sample_id
+        and state.state_counts[LEASED] >= _MIN_LEASE_COUNT
+    )
 
 
 def find_slow_stage(state: CellState) -> IntakeStage | None:
@@ -96,7 +103,11 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
         budget.capacity_per_ms = budget.peak_capacity_per_ms = budget.samples_per_ms
         budget.started_at_ms = budget.spent_at_ms = state.time_ms
         budget.quiet_ms = 0
-    if (credit := budget.max_sample_id - state.last_sample_id) <= 0:
+    credit = budget.max_sample_id - state.last_sample_id
+    if state.state_counts[LEASED] < _MIN_LEASE_COUNT:
+        # The leases that the minimum has allowed are no debt.
+        credit = max(credit, 0.0)
+    if is_intake_budget_spent(state):
         budget.spent_at_ms = state.time_ms
     # A lease's duration includes its reveal's delay.
     lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS)
@@ -170,8 +181,9 @@ def _measure_delay(state: CellState, tick: Tick, elapsed_ms: int) -> tuple[int, 
     budget.latency_ms = max(shared.latency_ms, round(budget.apply_delay_ms))
     decayed_ms = budget.peak_latency_ms - _PEAK_DECAY_RATE * elapsed_ms
     budget.peak_latency_ms = max(float(budget.latency_ms), decayed_ms)
-    has_backlog = max(shared.wait_ms, budget.apply_delay_ms, budget.lag_ms) > _MAX_BACKLOG_MS
-    if has_backlog or budget.latency_ms <= _MAX_LATENCY_MS:
+    has_backlog = max(shared.wait_ms, budget.lag_ms) > _MAX_BACKLOG_MS
+    is_slow = budget.latency_ms > _MAX_LATENCY_MS or budget.apply_delay_ms > _MAX_BACKLOG_MS
+    if has_backlog or not is_slow:
         budget.queue_seen_at_ms = state.time_ms
     is_queue = 0 < state.time_ms - budget.queue_seen_at_ms <= _LATENCY_TRIAL_MS
     if not (has_backlog or (is_queue and budget.max_sample_id is not None)):
