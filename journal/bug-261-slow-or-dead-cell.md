@@ -16,9 +16,10 @@ A debt of over 2 s is reported to the root, so status names the cell and it gets
 
 | With calls of 1.5 s to a cell with a ninth of the slots | Samples a second, against 50 with a sound link |
 |---|---|
-| 0.7.0 | 12.5, 9.9 |
+| 0.7.0, in the finder's runs | 12.5, 9.9 |
 | First attempt (2e684739, reverted): skip the cell for eight round trips, unless it has more samples ready than the others gave | 14.9 |
-| The balance | 44.3, 49.1 |
+| The balance, with no free debt | 44.3, 49.1 |
+| With 4 s of free debt, as shipped, on a busy host; 9e85a877 beside it | 31.7; 14.4 |
 
 The first attempt passed the unit test. But a capped learner keeps every cell's queue short, so the slow cell often had the most, and every claim of expiring groups still visited it.
 The balance's first form measured the others' rate over all time, including the waits. When each claim took equally from both cells, a sample was then worth exactly its cost, and nothing was left out.

@@ -60,7 +60,7 @@ Ranks now claim them in small, paced claims during the last eighth of the traini
 ### The end of a burst
 
 Once the buffer has all but a thirty-second of what is ready, a rank stops reading ahead, claims expiring groups once in the background, and seals what it has. Later arrivals go to the next step.
-1 to 2% more samples expire than without this. All changes together let 14% more expire, or 0.1% of a step, because four shorter steps are a shorter version window.
+2 to 5% more samples expire than without this. All changes together let 14% more expire, or 0.1% of a step, because four shorter steps are a shorter version window.
 
 ### Smaller changes
 
@@ -74,7 +74,7 @@ Once the buffer has all but a thirty-second of what is ready, a rank stops readi
 
 With `--stall-s 90`, one step trains for 120 s, and 530,000 more samples than usual wait. The next step sealed its maximum of 400,000 in 3.9 s, and the one after it the rest. None of them expired.
 That is 26,000 a second for each rank, of which 60% were read ahead. A rank's own CPU time, 54 µs a sample in `rollex bench saturate` and 104 to 135 with TLS, has a flat profile, so 15,000 a second need two to four ranks.
-In a real run with 130,000 workers, eight ranks took 635,000 samples in one step of 32.5 s.
+In a real run with 130,000 workers, the learner took 635,000 samples in one step of 32.5 s.
 
 ## What was not kept
 
