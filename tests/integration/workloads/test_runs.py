@@ -212,10 +212,10 @@ async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path, cell
         fleet=names[3:],
     )
     fault = format_entries("faults", 'at_s=2, kind="kill", target="ledger:leader", duration_s=1')
-    overrides = ["duration_s=8", "measure_until_s=6", "fleet.worker_count=30", fault]
+    overrides = ["fleet.worker_count=30", fault]
     overrides += ["learner.rank_count=2", "environment.learner_node_count=2"]
     overrides += [f"environment.{k}={cell_count}" for k in ("cells_per_machine", "gateway_count")]
-    workload = load_quiet_workload(*SHORT_RUN, *overrides)
+    workload = load_quiet_workload(*LONG_RUN, *overrides)
     async with asyncio.TaskGroup() as group:
         for name in names:
             group.create_task(serve_part(f"{name}:{PART_PORT}", "secret", tmp_path / name))
