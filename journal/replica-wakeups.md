@@ -20,6 +20,11 @@ That gives 640 entries a second, for 1,200 samples. It reproduces the real machi
 So the three Raft processes take 36% less, and the leader's applier, which is a cell's bottleneck, gains 0.05 cores. The price is 8 ms for a command on a busy leader.
 The learner's commands do not pay it: a step has about 50 in series, which would be 1% of the step rate. Nor do reveals that have just waited for the root, which are a batch already.
 
+**On real machines the gain was smaller, and the price higher.** With 20,000 workers the Raft processes took 0.92 of 0.7.0's time, although 0.7.0 has no witnesses.
+With 40,000 workers in one cell, a leader wrote 45 times a second instead of 145, but a gateway's command took 35 ms instead of 18: a long batch also waits for itself in a busy applier.
+So both intervals are now 15 ms. By calculation that keeps three quarters of the saved batches for a third of the added delay. The host was too busy to measure it.
+My benchmark's clients share one process, so their requests arrive together, and it probably understates the cost of each request, including the witnesses'.
+
 **Not kept.** Without any witness, a follower took 0.115 cores instead of 0.117, so their reports stay at five a second.
 Dropping a resent command at the leader was not built: resends occur only in the tail, and the applier already answers them from its table.
 
