@@ -75,6 +75,10 @@ Leases are now paced from the first checkpoint after the limit was reached. Each
 
 **Cost:** 3 to 14% of the mean rate at the limit, since a burst at the start of a step completes its groups a step earlier.
 
+With 130,000 workers (716500ad), the oscillation was gone and acknowledgements took 0.1 s. But the rate was 8,500 a second against the earlier mean of 11,300, and rose by only 2% in 15 s.
+One cell's pace ended because half of its space was free, and it had another burst. The pace now rises by half of what the free space allows, at most 40% at a checkpoint, and ends only when it refuses nothing.
+The table above predates that change. With it, two of the model's cases settle at 150 (138 to 161) and 144 (131 to 152), against means of 151 and 147 without a pace.
+
 ## What stands in the way
 
 | Target | Obstacle |

@@ -24,9 +24,7 @@ _MIN_PACED_LEASE_COUNT = 256
 _BURST_STEP_SHARE = 0.1
 # The share of the space that should be free before a checkpoint, since steps vary.
 _FREE_SHARE = 0.02
-_MAX_DECREASE = 0.3
-# With more free space throughout a period, the pace ends.
-_MAX_FREE_SHARE = 0.5
+_MAX_DECREASE, _MAX_INCREASE, _MIN_INCREASE_GAIN = 0.3, 0.4, 0.5
 
 
 def is_disk_pace_exceeded(state: CellState) -> bool:
@@ -78,11 +76,14 @@ def _compute_next_pace(state: CellState) -> DiskPace | None:
         step_ms = max(1, min(scheduling.step_duration_ms, scheduling.training_ms))
         lifetime_ms = _LEASE_DURATION_COUNT * scheduling.mean_lease_ms + _STEP_COUNT * step_ms
         rate, max_sample_id = sample_count / lifetime_ms, float(state.last_sample_id)
-    elif pace.min_free_count > _MAX_FREE_SHARE * sample_count:
-        return None
     else:
         period_share = min(1.0, pace.leases_per_ms * (now_ms - pace.started_at_ms) / sample_count)
         error = (max(0.0, pace.min_free_count) - pace.missed_count) / sample_count - _FREE_SHARE
-        rate = pace.leases_per_ms * (1 + period_share * max(error, -_MAX_DECREASE))
+        change = period_share * max(error, -_MAX_DECREASE)
+        if error > 0:
+            # The rate that would fill the space is 1 / (1 - error) times this one.
+            gain = min(1.0, max(_MIN_INCREASE_GAIN, period_share))
+            change = min(gain * error / max(1 - error, _FREE_SHARE), _MAX_INCREASE)
+        rate = pace.leases_per_ms * (1 + change)
         max_sample_id = pace.max_sample_id
     return DiskPace(rate, max_sample_id, state.checkpoint_version, now_ms, now_ms, sample_count)
