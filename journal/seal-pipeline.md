@@ -5,6 +5,7 @@ On three ledger machines with two cells, 9e85a877 took 1.1 to 2.1 s without a fa
 
 **Result.** 06dd794e took **0.8 to 1.6 s**, with the leader's machine and a gateway lost: a step rate of **0.964** in one valid run with no violation. That **misses** 0.97.
 Its median step took 30.96 s, and its two worst 31.55. The two runs had other machines, and 06dd794e has that day's other changes too.
+A run of 716500ad had **0.899**: six steps of 30.6 to 31.5 s, and two of 44.3 and 33.9 s while one ledger machine was lost and another had 3 to 5 of its 8 cores stolen.
 
 ## The limit
 

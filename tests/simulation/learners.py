@@ -146,6 +146,19 @@ class _Rank:
                 # As after the ledger has evicted the client's record.
                 yield from self._call(commands.SealBatch(request))
             return (yield from self._call(commands.SealBatch(request)))
+        try:
+            return (yield from self._prepare_and_commit_batch(request))
+        except RefusedError as error:
+            # A ban aborts a prepared batch, so even a repeated prepare is refused.
+            if "suspected" not in error.detail:
+                raise
+        self._launch.abandoned_steps.add(request.batch_id.step)
+        yield from self._call(
+            commands.ReleaseSamples(self._epoch, request.sample_ids, request.batch_id)
+        )
+        return None
+
+    def _prepare_and_commit_batch(self, request: commands.SealRequest) -> Process:
         contents = yield from self._call(commands.PrepareBatch(request))
         if self._draw_fault(0.3):
             self._launch.abandoned_steps.add(request.batch_id.step)
@@ -157,16 +170,7 @@ class _Rank:
             # The operator may ban one of the batch's workers meanwhile.
             yield self._world.draw_duration(2000)
         batch = CommittedBatch(request.batch_id, (0,), len(contents.sample_ids))
-        try:
-            return SealedBatch((yield from self._call(commands.CommitBatch(batch))), contents)
-        except RefusedError as error:
-            if "suspected" not in error.detail:
-                raise
-        self._launch.abandoned_steps.add(request.batch_id.step)
-        yield from self._call(
-            commands.ReleaseSamples(self._epoch, request.sample_ids, request.batch_id)
-        )
-        return None
+        return SealedBatch((yield from self._call(commands.CommitBatch(batch))), contents)
 
 
 class Learner(_Rank):
