@@ -1,4 +1,4 @@
-# Gateways overloaded after a failover, and workers stayed on a slow one
+# Gateways overloaded after a failover, and workers stayed on a slow one (partly open)
 
 **Found by** a model reader of the journal.
 
@@ -13,6 +13,8 @@ The rule is the gateway's, because a worker cannot tell a slow gateway from a sl
 With one of three gateways on a tenth of a core, that one went from 630 to 355 workers within 30 s, and the share of all acknowledgements within 0.25 s rose from 0.69 to 0.97 (one run).
 
 **Tests.** `test_gateway_sends_workers_away_only_if_the_others_are_faster`, `test_gateway_that_is_slower_than_the_others_sends_workers_away` and `test_backlog_uses_concurrent_writes`.
-They replace the expected failure that asked the worker to move.
+
+**Open.** A worker still stays if the delay is on the gateway's link to the workers, or if the process has at most 32. An independent model reviewer found that,
+so `test_worker_leaves_a_gateway_that_answers_every_request_late` is still expected to fail.
 
 **Cost.** A move takes 10 to 12 ms of the gateways' CPU time, and returns the leases of a grant that is in flight: 13 for 275 moves.

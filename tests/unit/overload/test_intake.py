@@ -15,9 +15,12 @@ from rollex.protocol.errors import Reason
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Demand, Refusal, Reservation
 from rollex.protocol.segments import Segment
+from rollex.worker.gateway_policy import Action
 from rollex.worker.reservations import Horizon, Reserver
+from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until
 from tests.unit.gateway.test_demands import create_mock_updater
+from tests.unit.worker.test_gateway_policy import Host
 
 
 @pytest.fixture
@@ -136,3 +139,13 @@ def test_worker_extends_only_the_leases_that_are_nearly_due():
         reserver.add_lease(assignment)
     reserver.extend_leases(running, version=0, latency_s=0, now=0)
     assert [each.sample_id for each in reserver.list_requests()] == [1]
+
+
+@mark_known_issue("only a gateway that measures its own delay sends its workers away")
+def test_worker_leaves_a_gateway_that_answers_every_request_late():
+    host, actions = Host(), []
+    for _ in range(60):
+        host.oldest_request_time, host.now = host.now, host.now + 9
+        actions += host.report_silence(0)
+        host.policy.handle_grant(host.now)
+    assert Action.DIAL in actions
