@@ -111,7 +111,7 @@ async def _write_node_directory(
             stored_digests = await _write_blobs(partial_directory / STORE_DIRECTORY_NAME, own_blobs)
             if missing := digests - stored_digests:
                 raise CorruptDataError(f"it lacks {len(missing)} blobs")
-        _write_replica(partial_directory, load_cell_id(config), exchange)
+        _write_replica(partial_directory, config, exchange)
         partial_directory.rename(directory)
         Disk().sync_directory(directory.parent)
     except OSError as error:
@@ -170,11 +170,12 @@ def _take_blobs(blobs: Iterator[Blob]) -> list[Blob]:
     return group
 
 
-def _write_replica(node_directory: Path, cluster_id: bytes, exchange: Exchange) -> None:
+def _write_replica(node_directory: Path, config: Config, exchange: Exchange) -> None:
     data = exchange.encode_snapshot()
     chunks = [data[offset : offset + CHUNK_BYTES] for offset in range(0, len(data), CHUNK_BYTES)]
     directory, unused_marker = node_directory / REPLICA_DIRECTORY_NAME, node_directory / "marker"
+    count = config.get_replacement_count(config.get_node_index())
     with contextlib.closing(
-        ReplicaStorage(directory, unused_marker, cluster_id, Disk())
+        ReplicaStorage(directory, unused_marker, load_cell_id(config), Disk(), count)
     ) as storage:
         write_pending_snapshot(storage, directory, chunks, exchange.time_ms)

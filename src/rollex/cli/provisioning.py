@@ -267,8 +267,9 @@ def replace_ledger_node(
     if cell_index is not None or len(set(previous_hosts)) > 1:
         cell_index = choose_cell(config, cell_index)
     with _change_fleet(path, words, cell=cell_index, certificates=certificate_directory) as change:
-        previous_cells = load_command_config(path).list_cells()
-        directory = replace_ledger_host(path, index, host, certificate_directory, cell_index)
+        directory = replace_ledger_host(
+            path, index, host, certificate_directory, cell_index, change.has_replaced_config(path)
+        )
         cells, directories = load_command_config(path).list_cells(), list_host_directories(path)
         voter_hosts = {v.host for i in range(len(cells)) for v in list_voters(directories, i)}
     print(f"Copy {directory} to /etc/rollex on {host} and start `rollex ledger` there.")
@@ -287,11 +288,12 @@ def replace_ledger_node(
                 f"If it was a standby of this cell, run `rollex verifier retire {previous_host} "
                 f"--cell {cell_index}`."
             )
-    if change.is_resumed or cells != previous_cells:
-        print(
-            f"The node's address has changed. Copy every other host's rollex.toml from "
-            f"{directory.parent} as well. Its roles follow within seconds, without a restart."
-        )
+    if change.is_resumed or previous_host != host:
+        print("The node's address has changed.", end=" ")
+    print(
+        f"Copy every other host's rollex.toml from {directory.parent} as well. Unless it is named "
+        "above, a host needs no restart: its roles follow within seconds."
+    )
     print(_EDITS_NOTICE)
 
 

@@ -26,6 +26,23 @@ def check_peers_are_remote(config: Config) -> None:
                     f"node {node_index}; the ledger nodes of cell {config.cell_index} need a "
                     "machine each. Correct the name, or move one with `rollex ledger replace`"
                 )
+    _check_names_are_distinct(config)
+
+
+def _check_names_are_distinct(config: Config) -> None:
+    """Refuse two names of one endpoint. Two ports of one address may lead to two machines."""
+    indexes: dict[tuple[frozenset[str], int], int] = {}
+    for index, address in enumerate(config.get_own_cell().replica_addresses):
+        host, port = parse_address(address)
+        resolved = frozenset(_resolve_host(host))
+        if not resolved or any(map(is_loopback, resolved)):
+            continue
+        if (other_index := indexes.setdefault((resolved, port), index)) != index:
+            raise ConfigError(
+                f"host {host!r} of node {index} resolves to {min(resolved)}, like that of node "
+                f"{other_index}; the ledger nodes of cell {config.cell_index} need a machine each. "
+                "Correct the name, or move one with `rollex ledger replace`"
+            )
 
 
 def _list_own_addresses() -> set[str]:

@@ -29,6 +29,7 @@ from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_c
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.marker_directory import find_marker_directory
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
+from rollex.cluster.replacements import create_count_loader, serve_until_replaced
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.cluster.upgrades import check_directory_is_prepared
 from rollex.ledger.client.cells import CellClients
@@ -136,8 +137,8 @@ def build_store_marker(config: Config, node_index: int) -> StoreMarker:
     directory = config.get_node_directory(node_index) / STORE_DIRECTORY_NAME
     # A copy of a local cluster may run beside the original, with the same cluster ID.
     key = load_secret(config, Credential.CLUSTER_ID) + bytes(directory.absolute())
-    name = f"{compute_digest(key).hex()}.store-marker"
-    return StoreMarker(directory, find_marker_directory(config) / name)
+    path = find_marker_directory(config) / f"{compute_digest(key).hex()}.store-marker"
+    return StoreMarker(directory, path, config.get_replacement_count(node_index))
 
 
 def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
@@ -155,6 +156,8 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
         store_marker=build_store_marker(config, node_index),
         checkpoint_record_path=config.get_checkpoint_record_path(node_index),
         witness_wait_ms=_WITNESS_WAIT_MS,
+        replacement_count=config.get_replacement_count(node_index),
+        load_replacement_counts=create_count_loader(config),
     )
 
 
@@ -181,8 +184,9 @@ def run_replica_process(config: Config) -> None:
     async def serve(clients: Clients) -> None:
         index = config.cell_index
         barrier = RootBarrier(clients.ledger, index) if index > 0 else None
-        await run_replica(
-            options, leader_task=partial(run_leader_tasks, clients), root_barrier=barrier
+        leader_task = partial(run_leader_tasks, clients)
+        await serve_until_replaced(
+            config, run_replica(options, leader_task=leader_task, root_barrier=barrier)
         )
 
     async def check_health(clients: CellClients) -> None:
@@ -214,7 +218,7 @@ def run_store_process(config: Config) -> None:
     check_directory_is_prepared(config, options.directory.with_name(REPLICA_DIRECTORY_NAME))
 
     async def serve(_clients: Clients) -> None:
-        await run_store(options)
+        await serve_until_replaced(config, run_store(options))
 
     async def check_health(_clients: CellClients) -> None:
         if REGISTRY.get_sample_value("rollex_store_disk_fault"):

@@ -16,7 +16,7 @@ from rollex.exchange.cell.state import CellState
 from rollex.exchange.root.cells import find_destination_cells
 from rollex.exchange.root.state import MoveSuspension
 from rollex.exchange.state import State
-from rollex.protocol.cells import Enrollment, ForwardedBan, TransferredCounts
+from rollex.protocol.cells import RECENT_SUSPENSION_MS, Enrollment, ForwardedBan, TransferredCounts
 from rollex.protocol.commands import MoveAccounts, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListWorkers, WorkerSummary
@@ -37,7 +37,9 @@ def begin_moves(state: State, command: MoveAccounts) -> None:
         # A retry can help only for a cell that exists.
         reason = Reason.UNAVAILABLE if index in root.remote_cells else Reason.CONFLICT
         raise RefusedError(
-            reason, f"cell {index} is cell 0, is down, or is not read by the learner"
+            reason,
+            f"cell {index} is cell 0, is down, or is not read by the learner; if the learner has "
+            f"lately failed to read it, retry after {RECENT_SUSPENSION_MS // 1000} s",
         )
     names = [name for name in command.accounts if root.cell_indexes_by_account.get(name) != index]
     for name in names:

@@ -24,6 +24,8 @@ from rollex.storage.unreadable_files import read_optional_file, report_unreadabl
 from rollex.storage.write_ahead_log import WriteAheadLog
 
 _LEDGER_ID_BYTES = 8
+# The node's replacement count when its log last had no loss. An absent file stands for 0.
+_REPLACEMENT_COUNT_FILE_NAME = "replacement-count"
 
 _logger = logging.getLogger(__name__)
 
@@ -40,15 +42,33 @@ def move_log_away(directory: Path) -> Path:
 
 
 class ReplicaStorage:
-    """Every method blocks. The directory is locked against other processes until `close`."""
+    """Every method blocks. The directory is locked against other processes until `close`.
 
-    def __init__(self, directory: Path, marker_path: Path, cluster_id: bytes, disk: Disk) -> None:
+    A log of another `replacement_count` counts as lost: a second disk may have confirmed writes for
+    this node since, which neither the log nor the marker can show.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        marker_path: Path,
+        cluster_id: bytes,
+        disk: Disk,
+        replacement_count: int | None = None,
+    ) -> None:
         if marker_path.resolve().is_relative_to(directory.resolve()):
             raise RollexError(f"marker {marker_path} must be outside the directory {directory}")
         with contextlib.ExitStack() as stack:
             stack.enter_context(lock_directory(directory, disk))
             with report_unreadable(directory):
                 self._directory_status = directory.stat()
+            self._count_path = directory / _REPLACEMENT_COUNT_FILE_NAME
+            # Set while that file must change.
+            self._unrecorded_count: bytes | None = None
+            if replacement_count is not None:
+                count = b"%d" % replacement_count
+                if count != (read_optional_file(self._count_path) or b"0"):
+                    self._unrecorded_count = count
             self._lock = stack.pop_all()
         self.snapshots = SnapshotFiles(directory, disk)
         self._directory = directory
@@ -94,6 +114,10 @@ class ReplicaStorage:
             state.has_witness = loaded.has_witness
             state.has_independent_witness = loaded.has_independent_witness
         state.is_current &= not is_store_lost
+        if self._unrecorded_count is not None:
+            state.is_current, state.has_lost_data = False, True
+            if state.term:
+                _logger.warning("%s predates a replacement, so it counts as lost", self._directory)
         if replay.has_marked_record and not state.is_current:
             # Otherwise a half-recovered disk could pass for a current one at the next start.
             self._marker.delete_marker()
@@ -107,6 +131,9 @@ class ReplicaStorage:
         if write.snapshot_chunks is not None:
             self.snapshots.write_snapshot(snapshot.index, write.snapshot_chunks)
         name = self._log.append_record(write.record)
+        if self._unrecorded_count is not None and not write.record.has_lost_data:
+            self._disk.replace_file(self._count_path, self._unrecorded_count)
+            self._unrecorded_count = None
         if write.is_disk_current:
             # A disk from before a restore is older than the marker, and must count as lost.
             ledger_id = write.ledger_id if snapshot.term < GENERATION_SIZE else 0

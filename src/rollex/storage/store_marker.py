@@ -8,6 +8,7 @@ A store writes neither until it has registered, since it has given no receipt be
 the wrong directory leaves the right one valid.
 
 The counter's file also lists the packs, which shows a directory that has lost some of them.
+Its name has the node's replacement count, so a directory from before a replacement has no counter.
 """
 
 import contextlib
@@ -25,8 +26,6 @@ from rollex.storage.disk import Disk
 from rollex.storage.marker import MarkerFile, encode_marker
 from rollex.storage.pack_file import read_pack_sizes
 
-_COUNTER_FILE_NAME = "counter.bin"
-
 # The durable bytes of each pack, by `Pack.key`.
 PackSizes = dict[int, int]
 
@@ -43,10 +42,11 @@ class DirectoryCondition(NamedTuple):
 class StoreMarker:
     """Every method blocks, and raises `OSError` if it cannot read or write a file."""
 
-    def __init__(self, store_directory: Path, path: Path) -> None:
+    def __init__(self, store_directory: Path, path: Path, replacement_count: int = 0) -> None:
         self.path = path
         self.directory = store_directory
-        self._counter_path = store_directory / _COUNTER_FILE_NAME
+        name = f"counter-{replacement_count}.bin" if replacement_count else "counter.bin"
+        self._counter_path = store_directory / name
         # The thread of a cancelled `advance_counter` may still run during `record_loss`.
         self._lock = threading.Lock()
         self._has_recorded_loss = False

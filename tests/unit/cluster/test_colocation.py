@@ -17,8 +17,8 @@ OWN_ADDRESS = "192.0.2.1"
 def start_node(request, tmp_path, monkeypatch):
     """Return a function that starts a process of node 0, and returns whether it would serve."""
 
-    def start_process(peer_host, peer_address):
-        addresses, started = {"a": OWN_ADDRESS, "b": "192.0.2.2", peer_host: peer_address}, []
+    def start_process(peer_host, peer_address, own_address=OWN_ADDRESS):
+        addresses, started = {"a": own_address, "b": "192.0.2.2", peer_host: peer_address}, []
 
         def resolve_host(host, *_arguments, **_options):
             if addresses[host] is None:
@@ -44,11 +44,17 @@ def start_node(request, tmp_path, monkeypatch):
         ("alias-of-a", f"::ffff:{OWN_ADDRESS}"),
         ("alias-of-a", "127.0.1.1"),
         (OWN_ADDRESS, OWN_ADDRESS),
+        ("alias-of-b", "192.0.2.2"),
     ],
 )
 def test_two_names_of_one_machine_are_not_two_machines(start_node, host, address):
     with pytest.raises(ConfigError, match=f"{host}' of node 2 .* need a machine each"):
         start_node(host, address)
+
+
+def test_two_names_of_one_nat_address_are_not_two_machines(start_node):
+    with pytest.raises(ConfigError, match=r"alias-of-a' of node 2 .* need a machine each"):
+        start_node("alias-of-a", "198.51.100.1", own_address="198.51.100.1")
 
 
 @pytest.mark.parametrize(

@@ -130,9 +130,13 @@ def test_one_cell_moves_to_a_machine_of_its_own_and_back(fleet):
     ("ledger_hosts", "message"), [("bac", "same node index"), ("Abc", "name it 'a'")]
 )
 def test_a_cell_that_does_not_fit_its_hosts_is_refused(fleet, ledger_hosts, message):
+    def read_files():
+        return {path: path.is_file() and path.read_bytes() for path in fleet.rglob("*")}
+
+    expected = read_files()
     with pytest.raises(ConfigError, match=message):
         commands.add_cell(**CELL | {"ledger": list(ledger_hosts)}, config_path=fleet)
-    assert all(len(load_config(path).cells) == 1 for path in fleet.rglob("rollex.toml"))
+    assert read_files() == expected
 
 
 def test_a_cell_that_the_operator_has_stopped_stays_stopped(fleet):

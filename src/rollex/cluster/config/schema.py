@@ -42,7 +42,18 @@ _NodeAddresses = Annotated[
     list[str], Meta(min_length=LEDGER_NODE_COUNT, max_length=LEDGER_NODE_COUNT)
 ]
 
-_ADDRESS_KEYS = {"ledger", "ledger.replica_addresses", "ledger.store_addresses", "cells"}
+# By node index: how often `rollex ledger replace` has assigned that node. Absent values are 0.
+_ReplacementCounts = Annotated[
+    list[Annotated[int, Meta(ge=0, lt=2**31)]], Meta(max_length=LEDGER_NODE_COUNT)
+]
+
+_ADDRESS_KEYS = {
+    "ledger",
+    "ledger.replica_addresses",
+    "ledger.store_addresses",
+    "ledger.replacement_counts",
+    "cells",
+}
 
 
 class _Table(Struct, frozen=True, forbid_unknown_fields=True):
@@ -57,6 +68,7 @@ class LedgerConfig(_Table, frozen=True):
     # See `cluster.marker_directory`.
     marker_directory: Path = DEFAULT_MARKER_DIRECTORY
     cell_indexes: _CellIndexes = None
+    replacement_counts: _ReplacementCounts = []
 
     def __post_init__(self) -> None:
         _check_addresses(self.replica_addresses + self.store_addresses)
@@ -68,9 +80,13 @@ class CellConfig(_Table, frozen=True, omit_defaults=True):
     gateway_urls: Annotated[list[str], Meta(min_length=1, max_length=MAX_LISTED_GATEWAYS)]
     # Added to `gateway.port` and the admin ports. The cells of one machine differ in it.
     port_offset: Annotated[int, Meta(ge=0, lt=MAX_PORT)] = 0
+    replacement_counts: _ReplacementCounts = []
 
     def __post_init__(self) -> None:
         _check_gateway_urls("gateway_urls", self.gateway_urls)
+
+    def list_replacement_counts(self) -> list[int]:
+        return self.replacement_counts + [0] * (LEDGER_NODE_COUNT - len(self.replacement_counts))
 
 
 def _check_addresses(addresses: list[str]) -> None:
@@ -258,7 +274,12 @@ class Config(_Table, frozen=True):
 
     def list_cells(self) -> list[CellConfig]:
         ledger = self.ledger
-        host_cell = CellConfig(ledger.replica_addresses, ledger.store_addresses, self.gateway.urls)
+        host_cell = CellConfig(
+            ledger.replica_addresses,
+            ledger.store_addresses,
+            self.gateway.urls,
+            replacement_counts=ledger.replacement_counts,
+        )
         return [host_cell, *self.cells]
 
     def list_ledger_addresses(self) -> list[str]:
@@ -309,6 +330,9 @@ class Config(_Table, frozen=True):
         """Return the directory that holds all durable state of a node of this machine's cell."""
         return self.data_directory / f"ledger-{self.cell_index * LEDGER_NODE_COUNT + node_index}"
 
+    def get_replacement_count(self, node_index: int) -> int:
+        return self.get_own_cell().list_replacement_counts()[node_index]
+
     def get_checkpoint_record_path(self, node_index: int) -> Path:
         """Return the file in which a node of cell 0 lists the checkpoints that backups need."""
         return self.data_directory / f"backup-checkpoints-{node_index}.json"
@@ -317,9 +341,11 @@ class Config(_Table, frozen=True):
 def encode_cells(cells: Iterable[CellConfig]) -> dict[str, Any]:
     """Return the dotted keys for which `Config.list_cells` gives `cells`."""
     host_cell, *remote_cells = cells
+    counts = host_cell.replacement_counts
     return {
         "ledger.replica_addresses": host_cell.replica_addresses,
         "ledger.store_addresses": host_cell.store_addresses,
+        **({"ledger.replacement_counts": counts} if counts else {}),
         "gateway.urls": host_cell.gateway_urls,
         **({"cells": msgspec.to_builtins(remote_cells)} if remote_cells else {}),
     }

@@ -397,6 +397,7 @@ class LocalCluster:
             reserve_addresses(replicas, LEDGER_NODE_COUNT),
             reserve_addresses(stores, LEDGER_NODE_COUNT),
             [f"{'https' if has_tls else 'http'}://{address}" for address in gateways],
+            replacement_counts=previous.replacement_counts if previous else [],
         )
 
     def _add_cell_roles(self, cell_index: int, verifier_count: int) -> None:

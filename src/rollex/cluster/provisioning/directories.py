@@ -364,11 +364,13 @@ def replace_ledger_host(
     host: str,
     certificate_directory: Path | None,
     cell_index: int | None = 0,
+    is_counted: bool = False,
 ) -> Path:
     """Move a node of one cell, or of all, to `host` in every configuration. Return its directory.
 
     With its last node, the earlier host loses the ledger's credentials and, if it has no other
     role, its directory. A standby voter moves with the node, unless its host also runs the learner.
+    `is_counted` means that an interrupted attempt has incremented the node's replacement count.
     """
     check_host(host)
     cells = {}
@@ -379,7 +381,11 @@ def replace_ledger_host(
             replicas, stores = list(cell.replica_addresses), list(cell.store_addresses)
             for addresses in (replicas, stores):
                 addresses[node_index] = _replace_host(addresses[node_index], host)
-            cells[index] = replace(cell, replica_addresses=replicas, store_addresses=stores)
+            counts = cell.list_replacement_counts()
+            counts[node_index] += not is_counted
+            cells[index] = replace(
+                cell, replica_addresses=replicas, store_addresses=stores, replacement_counts=counts
+            )
     _change_cells(config_path, cells, {host: [Role.LEDGER]}, certificate_directory)
     config, former_directories = load_config(config_path), _list_former_ledger_hosts(config_path)
     for directory in list_host_directories(config_path):

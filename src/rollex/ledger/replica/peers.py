@@ -13,6 +13,7 @@ from rollex.consensus.config import Config
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import Append, FetchReply, Message, SnapshotChunk
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
+from rollex.ledger.replica.assignments import Assignments, split_header
 from rollex.ledger.replica.divergence import Checksums
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
@@ -53,7 +54,9 @@ class Peers:
         addresses: Sequence[str],
         security: Security,
         on_disconnect: Callable[[int], None],
+        assignments: Assignments | None = None,
     ) -> None:
+        self._assignments = assignments
         # The time to the first reply in the latest `fetch_checksums`, if there was one.
         self.round_trip_s: float | None = None
         self._on_disconnect = on_disconnect
@@ -80,10 +83,12 @@ class Peers:
         """Drop a repeated large message while the peer has yet to confirm the previous copy."""
         client, key = self._clients[peer_index], _identify_transfer(message)
         if key is None:
-            client.send_message(Method.PEER_MESSAGE, msgspec.msgpack.encode(message))
+            client.send_message(Method.PEER_MESSAGE, self._encode_message(peer_index, message))
         elif (transfer := (peer_index, key)) not in self._queued_transfers:
             self._queued_transfers.add(transfer)
-            reply = client.start_call(Method.PEER_MESSAGE, msgspec.msgpack.encode(message))
+            reply = client.start_call(
+                Method.PEER_MESSAGE, self._encode_message(peer_index, message)
+            )
             reply.add_done_callback(functools.partial(self._finish_transfer, transfer))
 
     def connect_peers(self) -> None:
@@ -109,10 +114,15 @@ class Peers:
         reply = await client.call(Method.READ_SNAPSHOT_CHUNK, body, timeout_s=CALL_TIMEOUT_S)
         return decode_message(_chunk_decoder, reply)
 
-    def receive_message(self, request: Request) -> Message:
-        message = decode_peer_message(request.body)
+    def receive_message(self, request: Request) -> Message | None:
+        """Return None if the sender or this node has been replaced."""
+        sender_count, own_count, body = split_header(request.body)
+        message = decode_peer_message(body)
         if message.sender not in self._clients:
             raise RefusedError(Reason.MALFORMED, f"sender {message.sender} is not a peer's index")
+        assignments = self._assignments
+        if assignments and assignments.is_outdated(message.sender, sender_count, own_count):
+            return None
         self._inbound_connections[message.sender] = request.connection
         return message
 
@@ -127,6 +137,10 @@ class Peers:
     def close(self) -> None:
         for client in self._clients.values():
             client.close()
+
+    def _encode_message(self, peer_index: int, message: Message) -> bytes:
+        header = self._assignments.encode_header(peer_index) if self._assignments else b""
+        return header + msgspec.msgpack.encode(message)
 
     def _finish_transfer(
         self, transfer: tuple[int, Hashable], reply: asyncio.Future[memoryview]

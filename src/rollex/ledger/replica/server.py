@@ -36,6 +36,7 @@ from rollex.ledger.client.replica_protocol import (
 from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
+from rollex.ledger.replica.assignments import Assignments
 from rollex.ledger.replica.calls import Call, Responder, count_reveals, find_reading_cell
 from rollex.ledger.replica.core import FULL_BATCH_BYTES, ReplicaCore
 from rollex.ledger.replica.directories import NodeDirectories
@@ -107,6 +108,10 @@ class ReplicaOptions:
     # Outside the node's directory, which a restore replaces.
     checkpoint_record_path: Path | None = None
     witness_wait_ms: int = 0
+    # This node's, as of the start. A directory that has recovered under another counts as lost.
+    replacement_count: int = 0
+    # Returns every node's current one.
+    load_replacement_counts: Callable[[], list[int]] = lambda: [0] * NODE_COUNT
 
     def __post_init__(self) -> None:
         if len(self.replica_addresses) != NODE_COUNT or not 0 <= self.node_index < NODE_COUNT:
@@ -166,8 +171,9 @@ async def _run_from_disk(
     with contextlib.suppress(OSError):
         name = f"{security.cluster_id.hex()}-{options.node_index}.marker"
         (options.marker_directory / name).rename(options.marker_path)
+    count = options.replacement_count
     open_storage = partial(
-        ReplicaStorage, directory, options.marker_path, security.cluster_id, disk
+        ReplicaStorage, directory, options.marker_path, security.cluster_id, disk, count
     )
     trusted_indexes = None
     if is_restore_pending(directory):
@@ -225,7 +231,13 @@ class _Replica:
         self._are_effects_scheduled = False
         self._persistence = Persistence(self._core, storage, self._schedule_effects)
         self._peers = Peers(
-            config, options.replica_addresses, options.security, self._node.report_disconnect
+            config,
+            options.replica_addresses,
+            options.security,
+            self._node.report_disconnect,
+            Assignments(
+                config.node_index, options.replacement_count, options.load_replacement_counts
+            ),
         )
         self._snapshots = Snapshots(
             self._core,
@@ -354,6 +366,8 @@ class _Replica:
     def _handle_peer_message(self, request: Request) -> None:
         message = self._peers.receive_message(request)
         request.reply()
+        if message is None:
+            return
         try:
             self._node.receive(message)
         except Exception as error:

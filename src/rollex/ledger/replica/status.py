@@ -109,6 +109,9 @@ def _describe_remedy(recovery: Recovery, connected_indexes: Collection[int]) -> 
             "node's address in the configuration there and restart the ledger there"
         )
     remedy = "start or restart the ledger there"
+    # Each of the three nodes is silent or has no data.
+    if lost_count + len(silent_indexes) > 2 and not recovery.is_rolled_back:
+        remedy += ", which is all that a new cell needs"
     if len(silent_indexes) > 1:
         has_log = not (lost_count or recovery.is_rolled_back)
         last_resort = (
