@@ -30,3 +30,4 @@ Now all 15 are banned, within 26 s of their first vote.
 or four hosts' reports. After any two hosts' reports, it is due within 60 s plus twice the time since the first.
 
 **Tests.** tests/unit/exchange/test_reruns.py, and `test_ban_is_due_by_the_times_of_the_votes` in tests/unit/checker/test_predicates.py.
+With the simulated verifiers changed to renew 80% of their leases, 87 seeds with a faulty host had 247 reruns and no violation.
