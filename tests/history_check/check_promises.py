@@ -217,7 +217,8 @@ async def record_history(arguments, directory):
             scenario.start_task(scenario.observe_cell(cell_index))
         await scenario.wait_for_versions(4)
         await injector.copy_disks()
-        throttle = scenario.start_task(scenario.cluster.throttle_appliers(arguments.applier_share))
+        throttle = scenario.cluster.throttle_appliers(arguments.applier_share)
+        tasks.append(scenario.start_task(throttle))
         tasks.append(scenario.start_task(fleet.run_operator()))
         changes = [*filter(None, arguments.run_changes.split(","))]
         interval_s = arguments.duration_s / (len(changes) + 1)
@@ -241,7 +242,6 @@ async def record_history(arguments, directory):
                     if change == "add_cell":
                         scenario.start_task(scenario.observe_cell(len(scenario.cells) - 1))
                     await scenario.wait_for_versions(3)
-            throttle.cancel()
             await scenario.wait_for_versions(10)
             async with fleet.operator_lock:
                 for task in tasks:

@@ -45,6 +45,8 @@ FAULT_DIAGNOSIS = re.compile(
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
 # It also stays suspended this long after the learner has reported its destination as unreachable.
 UNREACHABLE_CELL_S = CELL_TIMEOUT_S + 60
+# Such a report counts only during an injected fault, or this long after one.
+RECONNECTION_S = 15.0
 # A suspended move resumes within this time after its cause has ended.
 MOVE_RESUMPTION_S = 5.0
 MAX_SUSPENSION_COUNT = 3
@@ -384,8 +386,15 @@ class History:
         publications = [e for e in self.events["publish_returned"] if not e["is_replay"]]
         intervals = list_silences(reports, CELL_TIMEOUT_S)
         intervals += list_silences(publications, MIN_STALLED_STEP_S)
-        failures = (e for e in self.events["cell_unreachable"] if e["cell"] == cell_index)
-        intervals += [(event["time"], event["time"] + UNREACHABLE_CELL_S) for event in failures]
+        intervals += [
+            (event["time"], event["time"] + UNREACHABLE_CELL_S)
+            for event in self.events["cell_unreachable"]
+            if event["cell"] == cell_index
+            and any(
+                fault["started_at"] < event["time"] < fault["time"] + RECONNECTION_S
+                for fault in self.events["fault"]
+            )
+        ]
         changes = self.events["restore"] + self.events["new_run"]
         intervals += [(event["invoked_at"], event["time"]) for event in changes]
         return merge_intervals((start, end + MOVE_RESUMPTION_S) for start, end in intervals)

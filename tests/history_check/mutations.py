@@ -555,6 +555,14 @@ class MutationBuilder:
             added.append(self.create_event("welcome", start + 20 * index + 10, **fields))
         return [], added
 
+    def plant_suspension_for_a_reachable_cell(self):
+        removed, added = self.add_move(0, 4)
+        added = [event for event in added if event["kind"] != "fault"]
+        # Only the last admission, 70 s after the last fault, is left for the report to excuse.
+        added = [e for e in added if e["kind"] != "welcome" or e["time"] > self.end_time + 60]
+        report = self.create_event("cell_unreachable", self.end_time + 65, cell=1)
+        return "C7", removed, [*added, report]
+
     def plant_endless_move(self):
         removed, added = self.add_move(1, 0)
         # A later command for the account does not excuse it.
