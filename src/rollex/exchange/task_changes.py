@@ -13,6 +13,7 @@ from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.idempotency import (
     find_edit_epoch,
     find_first_result,
+    is_first_repeat,
     is_repeated_call,
     is_replayed_call,
     is_startup_call,
@@ -62,10 +63,12 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
         return _resolve_schedule(root, changes) != _resolve_schedule(root, schedule)
 
     edit_epoch = find_edit_epoch(root, root.setting_edit_epochs, list_setting_paths(change))
-    if result := find_first_result(root, key, edit_epoch, has_effect):
+    restated = _select_restated_settings(root, change, key, edit_epoch)
+    if not restated and (result := find_first_result(root, key, edit_epoch, has_effect)):
         return result
     _check_change(root, change)
-    new_values = _omit_later_settings(root, change, key)
+    effective_change = TaskChange(change.from_version, **restated) if restated else change
+    new_values = _omit_later_settings(root, effective_change, key)
     is_overridden = not new_values and new_values != change.get_values()
     if not (is_replayed := is_replayed_call(root, key) or is_overridden):
         change, key = _move_to_open_step(root, change, key)
@@ -84,7 +87,8 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
         record_scheduled_change(root, change)
         if is_startup_call(key):
             root.setting_edit_epochs |= dict.fromkeys(list_setting_paths(change), root.epoch)
-    return record_call(root, None if is_replayed else key, change.from_version)
+    key = None if is_replayed else key
+    return record_call(root, key, change.from_version, is_repeat=bool(restated))
 
 
 def add_problem_set(state: State, command: AddProblemSet) -> None:
@@ -127,7 +131,9 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
     check_none_held_out(run, command.weights)
     weights, get_weight = _select_weights(root, command), state.cell.problem_weights.get_weight
     edit_epoch = find_edit_epoch(root, root.weight_edit_epochs, command.weights)
-    if result := find_first_result(
+    if restated := _select_restated_weights(root, command, edit_epoch):
+        weights = restated
+    elif result := find_first_result(
         root,
         key,
         edit_epoch,
@@ -148,13 +154,14 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
     open_step_values(root, key).problem_indexes.update(dict.fromkeys(weights))
     if is_startup_call(key):
         root.weight_edit_epochs |= dict.fromkeys(weights, root.epoch)
-    return record_call(root, key, root.version)
+    return record_call(root, key, root.version, is_repeat=bool(restated))
 
 
 def sum_weight_changes(state: State, query: SumWeightChanges) -> list[int]:
     edit_epoch = find_edit_epoch(state.root, state.root.weight_edit_epochs, query.weights)
-    is_repeat = is_repeated_call(state.root, query.key, edit_epoch)
-    return _sum_changes(state, {} if is_repeat else _select_weights(state.root, query))
+    if is_repeated_call(state.root, query.key, edit_epoch):
+        return _sum_changes(state, _select_restated_weights(state.root, query, edit_epoch))
+    return _sum_changes(state, _select_weights(state.root, query))
 
 
 def store_problem_weights(root: RootState, weights: dict[int, int]) -> None:
@@ -185,6 +192,41 @@ def _select_weights(root: RootState, call: SetProblemWeights | SumWeightChanges)
         for index, new in call.weights.items()
         if not any(index in indexes for indexes in kept)
     }
+
+
+def _select_restated_weights(
+    root: RootState, call: SetProblemWeights | SumWeightChanges, edit_epoch: int
+) -> dict[int, int]:
+    """Return the weights of a repeat that an earlier call of its launch has overwritten."""
+    if not is_first_repeat(root, call.key, edit_epoch):
+        return {}
+    weights, edit_epochs = _select_weights(root, call), root.weight_edit_epochs
+    return {index: new for index, new in weights.items() if edit_epochs.get(index) == root.epoch}
+
+
+def _select_restated_settings(
+    root: RootState, change: TaskChange, key: IdempotencyKey | None, edit_epoch: int
+) -> dict[str, Any]:
+    """Return the values of a repeat that an earlier call of its launch has overwritten."""
+    if not is_first_repeat(root, key, edit_epoch):
+        return {}
+    version, restated = _move_to_open_step(root, change, key)[0].from_version, dict[str, Any]()
+    stored_changes = (each for each in root.task_schedule.changes if each.from_version == version)
+    stored_paths = {path for each in stored_changes for path in list_setting_paths(each)}
+    for values in _split_values(change.get_values()):
+        paths = stored_paths.intersection(list_setting_paths(TaskChange(version, **values)))
+        if any(root.setting_edit_epochs.get(path) == root.epoch for path in paths):
+            restated = merge_tables(restated, values)
+    return restated
+
+
+def _split_values(table: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return a table for each value of `table`, at any depth."""
+    return [
+        {key: part}
+        for key, value in table.items()
+        for part in (_split_values(value) if isinstance(value, dict) else [value])
+    ]
 
 
 def _omit_later_settings(

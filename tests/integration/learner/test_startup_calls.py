@@ -71,6 +71,61 @@ async def test_edit_that_sets_further_values_can_be_reverted(step_kind):
     assert await get_values(harness) == (7, 9)
 
 
+@pytest.mark.parametrize("step_kind", ["none", "checkpointed", "replayed"])
+@pytest.mark.parametrize("edit_has_override", [False, True])
+async def test_override_still_follows_edited_defaults(step_kind, edit_has_override):
+    async def set_defaults(value):
+        await harness.learner.change_task(max_tokens=value, temperature=value / 10)
+        await harness.learner.set_problem_weights({3: value, 4: value})
+
+    harness = await create_learner_harness()
+    for default, has_override in [(9, True), (7, edit_has_override), (9, True), (9, True)]:
+        await set_defaults(default)
+        if has_override:
+            await set_values(harness, 5)
+        assert await get_values(harness) == (5 if has_override else default,) * 2
+        assert (await get_sampling(harness)).temperature == default / 10
+        assert get_weights(harness, 4) == [default]
+        if step_kind != "none":
+            await (
+                publish_weights(harness) if step_kind == "replayed" else harness.publish_version()
+            )
+        await harness.restart_learner()
+
+
+async def test_repeat_restates_only_the_values_that_its_launch_has_overwritten():
+    async def set_initial_values():
+        await harness.learner.change_task(max_tokens=9, temperature=0.9)
+        await harness.learner.set_problem_weights({3: 9, 4: 9})
+
+    harness = await create_learner_harness()
+    await set_initial_values()
+    await harness.publish_version()
+    harness.apply(ChangeTask(TaskChange(1, max_tokens=7)))
+    await harness.learner.set_problem_weights({3: 7})
+    await harness.publish_version()
+    for _ in range(2):
+        await harness.restart_learner()
+        await harness.learner.change_task(temperature=0.5)
+        await harness.learner.change_task(from_version=50, max_tokens=5)
+        await harness.learner.set_problem_weights({4: 5})
+        await set_initial_values()
+        assert await get_values(harness) == (7, 7)
+        assert ((await get_sampling(harness)).temperature, *get_weights(harness, 4)) == (0.9, 9)
+
+
+@pytest.mark.parametrize("step_count", [0, 1])
+async def test_return_to_a_startup_value_still_follows_an_edited_call(step_count):
+    harness = await create_learner_harness()
+    for middle_value in (5, 7):
+        for value in (9, middle_value, 9):
+            await harness.learner.change_task(max_tokens=value)
+        assert (await get_sampling(harness)).max_tokens == 9
+        for _ in range(step_count):
+            await harness.publish_version()
+        await harness.restart_learner()
+
+
 async def test_launch_that_ends_after_a_new_call_of_other_values_retires_no_key():
     harness = await create_learner_harness()
     await set_values(harness, 9)

@@ -55,6 +55,13 @@ def is_repeated_call(root: RootState, key: IdempotencyKey | None, edit_epoch: in
     return key is not None and bool(_find_records(root, key, edit_epoch))
 
 
+def is_first_repeat(root: RootState, key: IdempotencyKey | None, edit_epoch: int) -> bool:
+    """Return whether `key` repeats a startup call that no rank of this launch has made yet."""
+    if not (key and is_startup_call(key) and (records := _find_records(root, key, edit_epoch))):
+        return False
+    return all(key.index >= _count_launch_calls(root, record) for record in records)
+
+
 def is_startup_call(key: IdempotencyKey | None) -> bool:
     return isinstance(key, DefaultKey) and key.is_startup
 
@@ -96,18 +103,26 @@ def record_scheduled_change(root: RootState, change: TaskChange) -> None:
             values.scheduled_changes.append(change)
 
 
-def record_call(root: RootState, key: IdempotencyKey | None, version: int) -> CallResult:
-    """Record a call that has taken effect. It retires earlier launches' keys of the same scope."""
-    if isinstance(key, DefaultKey):
+def record_call(
+    root: RootState, key: IdempotencyKey | None, version: int, *, is_repeat: bool = False
+) -> CallResult:
+    """Record a call that took effect. A new one retires earlier launches' keys of its scope."""
+    if isinstance(key, DefaultKey) and not is_repeat:
         for table, _, scope in _list_entries(root, key):
             for identifier in [k for k, record in table.items() if record.scope == scope]:
-                if table[identifier].epoch < root.epoch:
+                if count := _count_launch_calls(root, table[identifier]):
+                    table[identifier] = replace(table[identifier], count=count)
+                else:
                     del table[identifier]
         if not key.is_startup:
             _record_step_call(root, key)
     if key is not None:
         _store_key(root, key, version)
     return CallResult(version, is_repeat=False)
+
+
+def _count_launch_calls(root: RootState, record: KeyRecord) -> int:
+    return (record.launch_count or record.count) if record.epoch >= root.epoch else 0
 
 
 def _record_step_call(root: RootState, key: DefaultKey) -> None:
@@ -130,7 +145,10 @@ def _store_key(root: RootState, key: IdempotencyKey, version: int) -> None:
     for table, identifier, scope in _list_entries(root, key):
         record = table.get(identifier, KeyRecord(0, version, scope, root.epoch))
         count = max(record.count, key.index + 1)
-        table[identifier] = KeyRecord(count, version, scope, root.epoch, record.is_scheduled)
+        launch_count = max(_count_launch_calls(root, record), key.index + 1)
+        table[identifier] = KeyRecord(
+            count, version, scope, root.epoch, record.is_scheduled, launch_count
+        )
 
 
 def _check_default_key_count(root: RootState, key: IdempotencyKey) -> None:

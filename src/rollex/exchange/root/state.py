@@ -108,6 +108,8 @@ class KeyRecord(Struct, frozen=True, array_like=True, gc=False):
     epoch: int
     # For a startup key: whether a trainer has since made a call of that scope in a later step.
     is_scheduled: bool = False
+    # The part of `count` that the learner of `epoch` has made or repeated. 0 stands for all of it.
+    launch_count: int = 0
 
 
 class RootState(Struct):
