@@ -97,6 +97,16 @@ def test_a_product_in_the_prompt_changes_no_score():
         ("List the roots from least to greatest. What are they?", 0),
         ("Find the remainders modulo 3, 5 and 7, respectively.", 0),
         ("Find the first three terms of the sequence.", 0),
+        ("What are the three integers in increasing order? (place a comma between them)", 0),
+        ("Find the roots of $x^3-7x^2+14x-8$ in increasing order.", 0),
+        ("First write p, then a comma, and then q. If you find that p is 5, start with 5.", 0),
+        ("List the roots in increasing order. (Hint: find the discriminant first.)", 0),
+        ("List the roots in increasing order. Explain how to check them.", 0),
+        ("Sort 4, 1, 2 in ascending order. What is the new list?", 0),
+        ("Sort 4, 1, 2 in ascending order. Use a box, and calculate step by step.", 0),
+        ("Sort the data in ascending order. What are the modes of the list?", 1),
+        ("Find all n whose square has its digits in increasing order.", 1),
+        ("Find all x such that x, 2x and 3 form a progression, in that order.", 1),
         ("Three numbers are in increasing order. Find all values of the first.", 1),
     ],
 )
@@ -112,6 +122,30 @@ def test_subscripts_give_the_order_of_terms():
     prompt = "Find $a_5$ and $a_2$, respectively."
     check_rewards(1, "10, 4", format_boxes("a_5=10, a_2=4"), prompt)
     check_rewards(0, "10, 4", format_boxes("a_5=4, a_2=10"), prompt)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "first", "second"),
+    [
+        ("Find $a_1$ and $a_2$, respectively.", "a_1", "a_2"),
+        ("Let $a_2 < a_{10}$. Find $a_{10}$ and $a_2$, respectively.", "a_{10}", "a_2"),
+        ("Find $a_5$ and $a_2$. List them in that order.", "a_5", "a_2"),
+        ("Find the length and the width, respectively.", "x_1", "x_2"),
+        ("Find $x$ and $y$, respectively.", "x", "y"),
+        ("Find a pair b and a, respectively.", "b", "a"),
+        ("List the roots in increasing order.", "x_1", "x_2"),
+    ],
+)
+def test_named_items_have_the_order_of_their_names(prompt, first, second):
+    for expected, a, b in [(1, 3, 7), (0, 7, 3)]:
+        answers = format_boxes(f"{first}={a}, {second}={b}", f"{second}={b}, {first}={a}")
+        check_rewards(expected, "3, 7", answers, prompt)
+
+
+def test_names_that_the_prompt_sorts_by_value_keep_their_written_order():
+    prompt = "List $a_1$ and $a_2$ in increasing order."
+    check_rewards(1, "3, 7", format_boxes("a_2=3, a_1=7"), prompt)
+    check_rewards(0, "3, 7", format_boxes("a_1=7, a_2=3"), prompt)
 
 
 def test_a_box_without_braces_has_its_whole_number():
@@ -170,6 +204,9 @@ def test_a_form_that_the_prompt_requests_in_words_counts():
         (r"Expand $\ln(x^2 (x+1))$.", r"2\ln(x)+\ln(x+1)", r"\boxed{\ln (x+1) + 2 \ln (x)}"),
         ("Expand $(1+2x)^n$ and find the coefficient of $x^2$.", "2n^2-2n", r"\boxed{2n(n-1)}"),
         ("What value can x not take in 1/(x-7)?", "7", r"So $x$ can't be $\boxed{7}$."),
+        ("How many of 10 are not red, if 3 are?", "7", r"The number that aren't $\boxed{7}$."),
+        ("State the restriction on x in 1/(x-7).", "7", r"x can't be $\boxed{7}$."),
+        ("What is 2 + 3?", "5", r"$\boxed 5 \quad 2+3=5$"),
         ("What is 2 + 3?", "5", r"So \boxed 5 - that is the answer."),
         ("Is 91 prime?", "No", "91 = 7 * 13, so it is not\n\n$$\\boxed{\\text{No}}$$"),
     ],
@@ -191,6 +228,22 @@ def test_a_proof_with_a_calculation_is_loaded():
 def test_a_worked_solution_may_box_an_excluded_value():
     row = {"question": "What value can x not take?", "solution": r"It can't be $\boxed{7}$."}
     assert MathEnvironment("unused")._parse_row(row).reference["answer"] == "7"
+
+
+@mark_known_issue("the scorer reads no prose around a box, and compares forms by their symbols")
+@pytest.mark.parametrize(
+    ("prompt", "reference", "completion", "expected"),
+    [
+        ("Find length and width, respectively.", "8,3", r"Width \boxed{3}, length \boxed{8}", 1),
+        ("Find length and width, respectively.", "8,3", r"\boxed{8 \text{ cm}, 3 \text{ cm}}", 1),
+        ("List the roots in increasing order.", "2,3", r"\boxed{2<3}", 1),
+        ("Find the first three terms.", "0,1,3", r"\boxed{0, 1, 3, \ldots}", 1),
+        ("Factor $4-x^2$.", "(2-x)(2+x)", r"\boxed{-(x-2)(x+2)}", 1),
+        ("Find x if 2x=14 and x is not negative.", "7", r"x is not $\boxed{7}$.", 0),
+    ],
+)
+def test_an_unusual_form_has_the_reward_of_its_meaning(prompt, reference, completion, expected):
+    check_rewards(expected, reference, [completion], prompt)
 
 
 def test_a_denied_box_is_no_answer():

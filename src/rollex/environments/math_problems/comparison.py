@@ -34,7 +34,7 @@ _EQUALS = re.compile(r"(?<![<>!])=|\\approx")
 _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
 _ITEM_NAME = re.compile(r"(?<![^ ,])([a-zA-Z])(?:_\{?\d+\}?)? ?= ?")
-_INDEXED_TERM = re.compile(r"[a-zA-Z]_\{?(?P<index>[0-9]{1,9})\}? ?=.+")
+_NAMED_ITEM = re.compile(r"(?P<name>[a-zA-Z](?:_\{?[0-9]{1,9}\}?)?) ?= ?(?P<value>.+)")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
 _BRACKETED_SUM = re.compile(
@@ -288,16 +288,12 @@ class _Comparison:
 
 
 def _format_sequence(text: str, prompt: str) -> str:
-    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list in that order, and terms by subscript."""
+    r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list in that order, and named items by name."""
     text = re.sub(r"^\\\{(.*)\\\}$", r"\1", re.sub(r",? (?:or|and) ", ", ", text))
-    terms = [_INDEXED_TERM.fullmatch(item.strip()) for item in text.split(",")]
-    if (
-        all(terms)
-        and prompts.are_terms_requested(prompt)
-        and len(set(_ITEM_NAME.findall(text))) == 1
-    ):
-        ordered = sorted(filter(None, terms), key=lambda term: int(term["index"]))
-        text = ", ".join(term[0] for term in ordered)
+    items = [_NAMED_ITEM.fullmatch(item.strip()) for item in text.split(",")]
+    values = {re.sub("[{}]", "", item["name"]): item["value"] for item in items if item}
+    if len(values) == len(items) > 1 and (names := prompts.sort_names([*values], prompt)):
+        return ", ".join(values[name] for name in names)
     return _ITEM_NAME.sub("", text) if len(set(_ITEM_NAME.findall(text))) == 1 else text
 
 

@@ -11,7 +11,8 @@ from rollex.environments.math_problems.values import LABEL, list_values, remove_
 BOX = re.compile(
     r"""(?x) \\(?:boxed|fbox|framebox) (?: \s*\{ | \ + (?P<digits> \d+ (?:[.,/]\d+)*
     (?: (?: (?!\ -\ [a-z]+\ [a-z]{2})\ ?[-+*/^=] | ,\ -?\d
-    | \ ?\\(?!q?quad\b(?!\ ?-?\d))[a-z] | \ ?[a-zA-Z]\b ) (?:(?!\\[)\]])[^$\n])* )? ) )"""
+    | \ ?\\(?!q?quad\b(?!\ ?-?\d(?![^$\n]{0,200}=)))[a-z]
+    | \ ?[a-zA-Z]\b ) (?:(?!\\[)\]])[^$\n])* )? ) )"""
 )
 _DENIED_BOX = re.compile(
     r"(?:\b(?:is|be|are|equals?) not|n't(?: be)?)(?!\s*\n\s*\n)[\s$]*(?:\\\( ?)?\Z"

@@ -18,9 +18,14 @@ _CHOICE_LABEL = re.compile(
     r"(?:\\[a-z]+ ?\{ ?\(?|(?<![^\s$])\(|^)([A-Z])(?:[).:][ \\]*\}|\)|[.:] )", re.MULTILINE
 )
 _ORDER_REQUEST = re.compile(
-    r"""(?ix) \b(?: (?:list|enter|write|give|express|arrange|order|put|sort|rank) \b[^.?!]{0,120}?
+    r"""(?ix) \b(?: (?: (?:list|enter|write|give|express|arrange|order|put|sort|rank) \b
+            [^.?!]{0,120}?
+        # After "find", an order in a subordinate clause is a condition on each answer.
+        | (?:find|determine|state|what\ are) \b (?: (?!\b(?:which|whose|where|when
+            |if|with|having|is|are|be|not|written|arranged)\b|\bthat\ (?!order)) [^.?!] ){0,120}? )
         \b(?: in\ (?:[ia]n?[cs]\w+ing|de[cs]\w+ing|that|this)\ order
             | from\ (?:the\ )?(?:least|smallest|lowest|greatest|largest|highest)\ to )
+    | (?:then|followed\ by)\ a\ comma,?\ (?:and|then|followed)
     | (?:find|list|write|give|what\ are)\ (?:out\ )?the\ (?:first|next)\ \w+\ terms
     | (?:find|give|state|what\ are) \b(?!\ (?:all|the\ possible)\b)
         # If one quantity is requested, "respectively" belongs to the given numbers.
@@ -29,17 +34,22 @@ _ORDER_REQUEST = re.compile(
         [^.?!]{0,120}? ,\ respectively(?=[.?]) )\b"""
 )
 _CLAUSE_START = re.compile(r"(?i)(?:^|[.?!:,\n]|\b(?:please|then|and))[\s$]*\Z")
-# A request for the ordered list itself, or for the working, is no other question.
+# A request whose object is the ordered list itself or the working is no other question.
 _OTHER_REQUEST = re.compile(
-    r"""(?ix) \b(?:find|determine|compute|calculate|what|how)\b
-    (?! \ (?:do\ |did\ )?you\b | \ (?:are\ they|them)\b | (?:\ is|\ are)?\ (?:the|your)
-        \ (?:(?:resulting|sorted|ordered|final|correct)\ )?(?:result|list|order|sequence|answer)
-        \ ?[.?] )"""
+    r"""(?ix) \b(?:find|determine|compute|calculate|what|how\ (?:many|much))\b
+    (?! \ that\b | (?:\ (?!(?:of|in|from|for|with|if)\b)\w+){0,3}
+        \ (?:result|list|order|sequence|answer|they|them|step|you\ get)\b(?!') )"""
+)
+_ARTICLE = re.compile(r"\ba (?!and\b)(?=[a-z]{3})")
+_HINT = re.compile(r"(?i)\bhint\b[^.?!]*")
+_VALUE_ORDER = re.compile(r"(?i)ing order|st to\b")
+_REQUEST_CLAUSE = re.compile(
+    r"(?i)\b(?:find|determine|compute|calculate|what|give|state|list|write|enter)\b(?=([^.?!]*))"
 )
 _TERM_REQUEST = re.compile(r"(?i)\bthe (?:first|next) \w+ terms\b")
 _NEGATED_REQUEST = re.compile(
-    r"""(?ix) \b(?:find|determine|what|which)\b [^.?!]{0,120}?
-    (?: \b(?:not|cannot|never|excluded|undefined|impossible) | n't )\b"""
+    r"""(?ix) \b(?:find|determine|what|which|how|state|give|list|identify)\b [^.?!]{0,120}?
+    (?: \b(?:not|cannot|never|excluded|undefined|impossible|restrict\w+) | n't )\b"""
 )
 _PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
 _VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|calculate|what|how)\b")
@@ -90,17 +100,38 @@ def is_percentage_requested(prompt: str) -> bool:
 
 
 def is_order_requested(prompt: str) -> bool:
+    return _find_order_request(prompt) is not None
+
+
+def _find_order_request(prompt: str) -> str | None:
     """Before a question, only an imperative counts, and only if the question asks for its list."""
     for match in _ORDER_REQUEST.finditer(prompt):
         is_imperative = _CLAUSE_START.search(prompt[: match.start()][-20:])
         later_request = _OTHER_REQUEST if is_imperative else _VALUE_REQUEST
-        if not later_request.search(prompt, match.end()):
-            return True
-    return False
+        if not later_request.search(_HINT.sub("", prompt[match.end() :])):
+            return match[0]
+    return None
 
 
-def are_terms_requested(prompt: str) -> bool:
-    return _TERM_REQUEST.search(prompt) is not None
+def sort_names(names: list[str], prompt: str) -> list[str] | None:
+    """Return distinct names such as `a_2` in the requested order, or None if they give none.
+
+    That is their order in the last request that has them all, and otherwise that of their
+    subscripts. The prompt's own names have no order if it asks to sort their values.
+    """
+    request, text = _find_order_request(prompt) or "", re.sub(r"_\{(\d+)\}", r"_\1", prompt)
+    patterns = {name: re.compile(rf"(?<![\\a-zA-Z']){name}(?![\w(])") for name in names}
+    if _VALUE_ORDER.search(request):
+        if any(pattern.search(text) for pattern in patterns.values()):
+            return None
+    elif not _TERM_REQUEST.search(request):
+        for clause in reversed(_REQUEST_CLAUSE.findall(_ARTICLE.sub("", _HINT.sub("", text)))):
+            offsets = {x: match.start() for x in names if (match := patterns[x].search(clause))}
+            if len(offsets) == len(names):
+                return sorted(names, key=offsets.__getitem__)
+    if len({name[:2] for name in names}) > 1:
+        return None
+    return sorted(names, key=lambda name: int(name[2:]))
 
 
 def is_exclusion_requested(prompt: str) -> bool:
