@@ -9,6 +9,7 @@ from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.python_problems import PythonEnvironment
 from rollex.environments.python_problems.layouts import parse_row
 from tests.support.code_layouts import SCRIPT, STDIN_TESTS
+from tests.support.known_issues import mark_known_issue
 from tests.support.problems import requires_sandbox
 
 pytestmark = requires_sandbox
@@ -48,6 +49,8 @@ def score_program():
         ("333333333.3333333135", "333333334.3333333", 0),
         ("0.333333333333333333", "0.3333333333333333", 1),
         ("123456789012.500000", "123456789112.5", 0),
+        ("1234567890.500000", "1234567891.5", 0),
+        ("100000.00000000000000000000", "100000.00000133288", 1),
         ("1000000000000000000.000000", "1000000000000000001.000000", 0),
         ("0.33333333333333333334", "0.3333333333333333", 1),
         ("0.000000000931322574615478515625", "0.0000000009", 0),
@@ -82,6 +85,39 @@ def test_outputs_compare_by_token(score_program, expected_output, output, expect
 )
 def test_only_a_stated_error_excuses_a_digit(score_program, text, stdin, output, expected):
     tests = [{"input": stdin, "output": "1000000000.5"}]
+    assert score_program(tests, f"print({output!r})", text) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_output", "output", "expected"),
+    [
+        ("Print it with at least 7 significant digits.", "142.857142857143", "142.8571", 1),
+        ("Print it with at least eight significant digits.", "142.857142857143", "142.85714", 1),
+        ("Print it with at least 8 significant digits.", "142.857142857143", "142.8571", 0),
+        ("At least $7$ significant digits must be correct.", "142.857142857143", "142.8571", 1),
+        ("Print it with 6 significant digits.", "100.000400000", "100.000", 1),
+        ("Print it rounded to 2 significant digits.", "1.4", "1.43", 0),
+        ("Print the sum of numbers with at most 2 significant digits.", "14.25", "14.5", 0),
+        ("Each input has 2 significant digits.", "14.25", "14.5", 0),
+    ],
+)
+def test_only_the_requested_digits_count(score_program, text, expected_output, output, expected):
+    tests = [{"input": "", "output": expected_output}]
+    assert score_program(tests, f"print({output!r})", text) == expected
+
+
+@mark_known_issue("decimal places do not set the error, and no request lowers it below 1e-6")
+@pytest.mark.parametrize(
+    ("text", "expected_output", "output", "expected"),
+    [
+        ("Print it with 10 significant digits.", "0.1428571429", "0.142857", 0),
+        ("Print it with at least 4 digits after the point.", "0.142857142857", "0.1429", 1),
+    ],
+)
+def test_the_requested_precision_is_the_error(
+    score_program, text, expected_output, output, expected
+):
+    tests = [{"input": "", "output": expected_output}]
     assert score_program(tests, f"print({output!r})", text) == expected
 
 

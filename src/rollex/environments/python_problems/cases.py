@@ -22,6 +22,7 @@ _MIN_ROUNDED_PLACE_COUNT = 6
 _MAX_PRINTED_PLACE_COUNT = 100
 _LONG_DOUBLE_BIT_COUNT = 64
 _ROUNDED_ERROR, _ROUNDED_RELATIVE_ERROR, _FLOAT_ERROR = map(Decimal, ("1e-6", "1e-9", "1e-14"))
+_MAX_ROUNDED_ERROR = Decimal("0.01")
 _FRACTION = re.compile(r"\d\.\d|\de-\d")
 _NUMBER = re.compile(r"[-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?", re.ASCII)
 _JSON_TOKEN = re.compile(r'"[^"]*"|[-+.\w]+|[^\s,:]')
@@ -34,11 +35,12 @@ def score_cases(
     code: str,
     tolerance: float | None,
     max_total_s: float | None = None,
+    digit_count: int = 0,
 ) -> Score:
     """Score 1 if `code` gives every expected output. The first failure ends the run."""
     source = build_module(code, has_prelude=True) if reference.function_name else code
     step_count = 2 * max(map(len, reference.outputs)) // _OUTPUT_LIMIT_STEP_BYTES + 1
-    is_expected = _Comparer(reference, tolerance).is_expected
+    is_expected = _Comparer(reference, tolerance, digit_count).is_expected
     # In UTF-8, one stray character would make the whole output take four bytes for each.
     encoding = "latin-1" if all(map(str.isascii, reference.outputs)) else "utf-8"
     with sandbox.load_program(source, reference.function_name, max_total_s) as program:
@@ -66,7 +68,10 @@ def has_conflicting_cases(reference: CaseReference, tolerance: float | None) -> 
 class _Comparer:
     """Without a `tolerance` or a stated error, each digit of an expected number counts."""
 
-    def __init__(self, reference: CaseReference, tolerance: float | None) -> None:
+    def __init__(
+        self, reference: CaseReference, tolerance: float | None, digit_count: int = 0
+    ) -> None:
+        self._digit_count = digit_count
         self._is_strict = tolerance is None and not reference.absolute_error
         is_absolute = tolerance is None and reference.absolute_error > DEFAULT_TOLERANCE
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
@@ -130,11 +135,23 @@ class _Comparer:
         actual, expected = float(actual_text), float(expected_text)
         if not self._has_fractions or not math.isfinite(expected):
             return False
+        if self._digit_count and _has_leading_digits(actual_text, expected_text, self._digit_count):
+            return True
         # The factor is for rounding: 0.333334 - 0.333333 exceeds 1e-6.
         error = max(self._absolute_error, self._relative_error * abs(expected))
         return abs(actual - expected) <= error * (1 + 1e-6) and (
             not self._is_strict or _has_expected_digits(actual_text, expected_text)
         )
+
+
+def _has_leading_digits(actual_text: str, expected_text: str, digit_count: int) -> bool:
+    """Whether a number of over `digit_count` digits is off by less than a unit of that digit."""
+    try:
+        actual, expected = Decimal(actual_text), Decimal(expected_text)
+        unit = Decimal(1).scaleb(expected.adjusted() + 1 - digit_count)
+        return len(expected.as_tuple().digits) > digit_count and abs(actual - expected) < unit
+    except DecimalException:
+        return False
 
 
 def _has_expected_digits(actual_text: str, expected_text: str) -> bool:
@@ -146,13 +163,15 @@ def _has_expected_digits(actual_text: str, expected_text: str) -> bool:
         return False
     _, digits, exponent = expected.as_tuple()
     is_float = len(digits) <= sys.float_info.dig + 2
+    rounded_error = min(abs(expected) * _ROUNDED_RELATIVE_ERROR, _MAX_ROUNDED_ERROR)
     if not is_float and _is_printed_float(expected):
         # Two integers that are both written in full are exact.
         is_short = len(actual.as_tuple().digits) <= sys.float_info.dig + 2
         is_rounded = is_short or expected != int(expected)
-        return difference <= max(_ROUNDED_ERROR, abs(expected) * _FLOAT_ERROR * is_rounded)
+        error = max(rounded_error, abs(expected) * _FLOAT_ERROR) * is_rounded
+        return difference <= max(_ROUNDED_ERROR, error)
     if is_float and int(exponent) <= -_MIN_ROUNDED_PLACE_COUNT:
-        return difference <= max(_ROUNDED_ERROR, abs(expected) * _ROUNDED_RELATIVE_ERROR)
+        return difference <= max(_ROUNDED_ERROR, rounded_error)
     float_error = abs(expected) * _FLOAT_ERROR * is_float
     return difference < Decimal(f"0.5e{exponent}") + float_error
 

@@ -32,7 +32,11 @@ from rollex.environments.python_problems.prelude import is_library_name
 from rollex.environments.python_problems.pytest_support import find_unsupported_pytest_use
 from rollex.environments.python_problems.reference import CaseReference, Reference, decode_reference
 from rollex.environments.python_problems.rows import RULES_VERSION
-from rollex.environments.python_problems.statements import find_checker_phrase, may_allow_error
+from rollex.environments.python_problems.statements import (
+    find_checker_phrase,
+    find_requested_digit_count,
+    may_allow_error,
+)
 from rollex.environments.python_problems.syntax import PARSE_ERRORS, parse_module
 from rollex.environments.row_files import iterate_rows
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
@@ -170,7 +174,7 @@ class PythonEnvironment:
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         if isinstance(reference, CaseReference):
-            return score_cases(self._sandbox, reference, code, self._select_tolerance(problem))
+            return self._score_cases(problem, reference, code)
         program = reference.build_program(code)
         return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
 
@@ -179,6 +183,18 @@ class PythonEnvironment:
         if not self._checks_solutions:
             problem.reference.pop("has_solution", None)
         return problem
+
+    def _score_cases(
+        self,
+        problem: Problem,
+        reference: CaseReference,
+        code: str,
+        max_total_s: float | None = None,
+    ) -> Score:
+        tolerance, digit_count = self._select_tolerance(problem), 0
+        if self._float_tolerance is None:
+            digit_count = find_requested_digit_count(problem.prompt)
+        return score_cases(self._sandbox, reference, code, tolerance, max_total_s, digit_count)
 
     def _select_tolerance(self, problem: Problem) -> float | None:
         """A prompt may state an error in words from which the loader has not read its size."""
@@ -273,8 +289,8 @@ class PythonEnvironment:
     ) -> str | None:
         try:
             if isinstance(reference, CaseReference):
-                limits = self._select_tolerance(problem), _MAX_SOLUTION_TIME_S
-                score, count = score_cases(self._sandbox, reference, solution, *limits), 0
+                score = self._score_cases(problem, reference, solution, _MAX_SOLUTION_TIME_S)
+                count = 0
             else:
                 sources = reference.build_program(solution), reference.build_tests()
                 score, count = self._sandbox.measure_tests(*sources, reference.names)

@@ -28,6 +28,20 @@ _POSSIBLE_ERROR = re.compile(
     r"|\b(?:[1-6]|two|three|four|five|six) significant (?:digit|figure)|\berror of at most"
     r"|\bat least (?:[1-9]|two|three|four|five|six) (?:digits after|decimal)"
 )
+_NUMBER_WORDS = ("one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten")
+# An upper bound on the digits describes the input, and allows no error.
+_DIGIT_REQUEST = re.compile(
+    rf"""(?ix) (?: \b(?:print|output|return|answer|result)\w* \b(?:(?!\binput)[^.\n]){{0,120}}?
+    | \bat\ least\ (?=\S+\ significant\ \w+\ (?:\w+\ ){{1,2}}(?:correct|accurate)) )
+    (?<!most\ ) (?<!more\ than\ ) (?<!up\ to\ ) (?<![\w$]) \$?
+    ([1-9][0-9]?|{"|".join(_NUMBER_WORDS)}) \$?\ significant\ (?:digit|figure)"""
+)
+
+
+def find_requested_digit_count(statement: str) -> int:
+    """Return the number of significant digits that `statement` requests of outputs, or 0."""
+    texts = (text.lower() for text in _DIGIT_REQUEST.findall(statement))
+    return max((int(x) if x.isdigit() else _NUMBER_WORDS.index(x) + 1 for x in texts), default=0)
 
 
 def may_allow_error(statement: str) -> bool:
