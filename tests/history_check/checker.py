@@ -389,11 +389,7 @@ class History:
         intervals += [
             (event["time"], event["time"] + UNREACHABLE_CELL_S)
             for event in self.events["cell_unreachable"]
-            if event["cell"] == cell_index
-            and any(
-                fault["started_at"] < event["time"] < fault["time"] + RECONNECTION_S
-                for fault in self.events["fault"]
-            )
+            if event["cell"] == cell_index and self.is_near_fault(event["time"], RECONNECTION_S)
         ]
         changes = self.events["restore"] + self.events["new_run"]
         intervals += [(event["invoked_at"], event["time"]) for event in changes]
