@@ -10,7 +10,7 @@ from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.protocol.operations import IntakeStage
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import check_invariants
-from tests.support.intake_overload import run_cell
+from tests.support.intake_overload import Worker, run_cell
 
 CAPACITY, LEASE_S, STEP_S = 100, 4, 6
 SHARED_STAGES = {
@@ -81,6 +81,18 @@ def test_rate_returns_soon_after_a_loss_of_capacity_has_ended():
         cell.stages[IntakeStage.STORES].rate = math.inf
         cell.run_for(8 * LEASE_S)
         assert len(cell.run_for(LEASE_S).latencies_s) >= 1.8 * CAPACITY * LEASE_S
+
+
+def test_fleet_that_grows_after_an_overload_soon_has_its_full_rate():
+    with create_cell(load=2) as cell:
+        cell.run_for(3 * STEP_S)
+        cell.stages[IntakeStage.STORES].rate = CAPACITY
+        cell.run_for(8 * STEP_S)
+        cell.stages[IntakeStage.STORES].rate = math.inf
+        for index in range(6 * CAPACITY * LEASE_S // 16):
+            cell.workers.append(Worker(cell.gateways[index % 2], slot_count=16))
+        cell.run_for(6 * LEASE_S)
+        assert len(cell.run_for(LEASE_S).latencies_s) >= 0.9 * 8 * CAPACITY * LEASE_S
 
 
 def test_budget_ends_once_the_capacity_has_returned():

@@ -34,6 +34,9 @@ _MIN_CAPACITY_SHARE, _MIN_LEASES_PER_MS = 0.95, 0.001
 _ACCELERATION_DURATIONS, _ACCELERATION, _MAX_GROWTH = 3, 0.05, 0.3
 # Below this share of a recent rate, it is this much higher after one such lease duration.
 _RECOVERY_SHARE, _RECOVERY_GROWTH, _CAPACITY_MEMORY_MS = 0.85, 0.15, 600_000
+# A rate of this multiple of the measured capacity shows that the measurement is obsolete. Growth
+# then equals the excess, up to this much.
+_OBSOLETE_CAPACITY_RATIO, _MAX_PROBING_GROWTH = 1.2, 1.0
 # Congestion cancels this many times its duration of that time.
 _CONGESTION_WEIGHT = 3
 # The budget ends once it has refused nothing for this many lease durations or steps.
@@ -96,11 +99,13 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     _count_congestion(state, delay_ms, elapsed_ms)
     weight = min(1.0, 2 * elapsed_ms / standing_ms)
     budget.samples_per_ms += weight * (applied_count / elapsed_ms - budget.samples_per_ms)
+    budget.peak_capacity_per_ms *= max(0.0, 1 - elapsed_ms / _CAPACITY_MEMORY_MS)
     if budget.max_sample_id is None:
+        budget.peak_capacity_per_ms = max(budget.peak_capacity_per_ms, budget.samples_per_ms)
         if budget.congested_ms < _START_AFTER_MS:
             return
         budget.max_sample_id = float(state.last_sample_id)
-        budget.capacity_per_ms = budget.peak_capacity_per_ms = budget.samples_per_ms
+        budget.capacity_per_ms = budget.samples_per_ms
         budget.started_at_ms = budget.spent_at_ms = state.time_ms
         budget.quiet_ms = 0
     credit = budget.max_sample_id - state.last_sample_id
@@ -113,7 +118,6 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS)
     lease_ms += budget.lag_ms
     budget.drained_ms *= max(0.0, 1 - elapsed_ms / lease_ms)
-    budget.peak_capacity_per_ms *= max(0.0, 1 - elapsed_ms / _CAPACITY_MEMORY_MS)
     earned_count = float(applied_count)
     if not delay_ms:
         earned_count *= 1 + _compute_growth(budget, lease_ms)
@@ -147,7 +151,11 @@ def _compute_growth(budget: IntakeBudget, lease_ms: float) -> float:
     is_reduced = budget.samples_per_ms < _RECOVERY_SHARE * budget.peak_capacity_per_ms
     if is_reduced and budget.quiet_ms >= lease_ms:
         budget.is_recovering, growth = True, growth + _RECOVERY_GROWTH
-    return min(growth, _MAX_GROWTH)
+    growth = min(growth, _MAX_GROWTH)
+    ratio = budget.samples_per_ms / max(budget.capacity_per_ms, _MIN_LEASES_PER_MS)
+    if ratio > _OBSOLETE_CAPACITY_RATIO and budget.quiet_ms >= lease_ms:
+        return max(growth, min(ratio - 1, _MAX_PROBING_GROWTH))
+    return growth
 
 
 def _count_ended_leases(state: CellState, tick: Tick) -> tuple[int, int]:
