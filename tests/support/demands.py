@@ -50,6 +50,9 @@ class HarnessUpdater(SessionUpdater):
     def submit_operation(self, operation, on_result):
         self.queued.append((operation, on_result))
 
+    def record_cell_delays(self, updates, report):
+        pass
+
     def renew_sessions(self):
         super().renew_sessions()
         self.apply_operations()

@@ -32,6 +32,7 @@ from rollex.protocol.operations import (
     ReleaseLeases,
     RevealBundle,
     RevealSample,
+    SessionUpdates,
     UpdateSessions,
 )
 from rollex.transport.batcher import Batcher
@@ -106,6 +107,7 @@ class IntakeQueue:
         self._wait_meter, self._latency_meter = QueueDelayMeter(), QueueDelayMeter()
         self._waiting_reveals: deque[_PendingReveal] = deque()
         self._slow_measurement_count = 0
+        self._loop_lag_s = 0.0
         self._payload_bytes = 0
         self._write_limit_bytes: float = _MAX_BYTES_PER_WRITE
         self._needs_small_bundles = False
@@ -140,15 +142,22 @@ class IntakeQueue:
             self._slow_measurement_count += 1
         if latency_s is None:
             return None
-        # During an outage, the cell's latency is out of date.
-        if self._latency_meter.get_stall_s(now) < _UNREACHABLE_AFTER_S:
-            self.slowness.record_measurement(latency_s, self.cell_latency_s, wait_s, loop_lag_s)
+        self._loop_lag_s = loop_lag_s
         stage = IntakeStage.LEDGER
         if loop_lag_s > MAX_LAG_S:
             stage = IntakeStage.GATEWAYS
         elif self.store_calls.get_latency_s() > self.ledger_calls.get_latency_s():
             stage = IntakeStage.STORES
         return IntakeDelay(round(1000 * latency_s), round(1000 * wait_s), stage)
+
+    def record_cell_delays(self, updates: SessionUpdates, report: IntakeDelay | None) -> None:
+        """`report` is of the operation that gave `updates`, so the two are of the same time."""
+        self.cell_latency_s = updates.intake_latency_ms / 1000
+        self.apply_delay_s = updates.apply_delay_ms / 1000
+        if report is not None:
+            self.slowness.record_measurement(
+                report, self._loop_lag_s, self.cell_latency_s, self.apply_delay_s
+            )
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -245,7 +254,9 @@ class IntakeQueue:
                 self._reveals.add_item(reveal)
             return
         self._latency_meter.record_departures(len(reveals), _get_loop_time())
-        self._window.release_slots(len(reveals), self.apply_delay_s)
+        self._window.release_slots(
+            len(reveals), self.apply_delay_s, self.ledger_calls.get_latency_s()
+        )
         self._start_reveals()
         for index, (_, payload, on_result, _) in enumerate(reveals):
             self._payload_bytes -= len(payload)

@@ -9,6 +9,8 @@ import asyncio
 import math
 import statistics
 
+from rollex.protocol.operations import IntakeDelay
+
 # A greater median delay of a timer lowers the limit, and one under `_TARGET_LAG_S` raises it.
 MAX_LAG_S = 0.1
 _TARGET_LAG_S = 0.06
@@ -28,6 +30,8 @@ _SAMPLE_INTERVAL_S = 0.1
 # A process is slow while its reveals take this much longer than twice the cell's, and it has a lag
 # or a backlog. Without those it may only be far from the ledger.
 _SLOW_MARGIN_S, _SLOW_LAG_S, _SLOW_WAIT_S = 0.1, 0.005, 0.1
+# At a greater apply delay, the reveal window causes the backlog, and moves only load the ledger.
+_MAX_APPLY_DELAY_S = 0.15
 # After this many more slow measurements than others, it keeps this share of its workers.
 _SLOW_MEASUREMENT_COUNT, _SLOW_LIMIT_FACTOR = 10, 0.75
 # A pause of the process delays only one timer, which then cannot be the median.
@@ -41,10 +45,13 @@ class SlownessDetector:
         self._score = 0
 
     def record_measurement(
-        self, latency_s: float, cell_latency_s: float, wait_s: float, lag_s: float
+        self, delay: IntakeDelay, lag_s: float, cell_latency_s: float, apply_delay_s: float
     ) -> None:
-        is_loaded = lag_s > _SLOW_LAG_S or wait_s > _SLOW_WAIT_S
-        is_slow = is_loaded and latency_s > 2 * cell_latency_s + _SLOW_MARGIN_S
+        is_slow = (
+            (lag_s > _SLOW_LAG_S or delay.wait_ms / 1000 > _SLOW_WAIT_S)
+            and delay.latency_ms / 1000 > 2 * cell_latency_s + _SLOW_MARGIN_S
+            and apply_delay_s < _MAX_APPLY_DELAY_S
+        )
         self._score = min(max(0, self._score + (1 if is_slow else -1)), _SLOW_MEASUREMENT_COUNT)
 
     def take_verdict(self) -> bool:

@@ -9,6 +9,9 @@ waits in the gateway, where seals and verdicts can pass it (journal/intake-budge
 _MIN_WINDOW_COUNT, _MAX_WINDOW_COUNT = 32, 1024
 _TARGET_DELAY_S = 0.2
 _MAX_GROWTH = 2.0
+# The reported delay is that of an earlier command, so it understates a growing queue. While it
+# shows a queue, the part of a command's own latency beyond this counts as the delay.
+_MAX_BASE_LATENCY_S = 1.0
 
 
 class RevealWindow:
@@ -22,12 +25,14 @@ class RevealWindow:
         self._in_flight_count += count
         return count
 
-    def release_slots(self, count: int, apply_delay_s: float) -> None:
-        window_count = self._window_count
+    def release_slots(self, count: int, apply_delay_s: float, latency_s: float) -> None:
+        window_count, gain = self._window_count, 0.5
+        if apply_delay_s > _TARGET_DELAY_S and latency_s > _MAX_BASE_LATENCY_S + apply_delay_s:
+            apply_delay_s, gain = latency_s - _MAX_BASE_LATENCY_S, 1.0
         growth = _TARGET_DELAY_S / max(apply_delay_s, _TARGET_DELAY_S / (1 + _MAX_GROWTH)) - 1
         if growth < 0:
             # The part of the window that is unused must not delay its reduction.
             window_count = min(window_count, self._in_flight_count + _MIN_WINDOW_COUNT)
-        window_count += count * (growth + _MIN_WINDOW_COUNT / window_count) / 2
+        window_count += count * (growth + _MIN_WINDOW_COUNT / window_count) * gain
         self._window_count = min(max(window_count, _MIN_WINDOW_COUNT), _MAX_WINDOW_COUNT)
         self._in_flight_count -= count

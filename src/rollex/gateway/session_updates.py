@@ -69,7 +69,6 @@ class SessionUpdater:
         self._command_count = -1
         self._record_count = 0
         self._callbacks: list[OnResult] = []
-        self._unanswered_count = 0
 
     @property
     def is_shedding_leases(self) -> bool:
@@ -117,8 +116,8 @@ class SessionUpdater:
             success_rate = self.served_retry_counts.pop(reason, 0) / GATEWAY_RENEWAL_INTERVAL_S
             retry_rate = _RETRIES_PER_SECOND + _RETRIES_PER_SUCCESS * success_rate
             self._retry_intervals_s[reason] = waiting_counts[reason] // retry_rate
-        # During an outage, renewals would only fill the queue.
-        if sessions and (not self._unanswered_count or self.is_ledger_reachable):
+        # While a command is unanswered, all renewals share the next operation.
+        if sessions:
             counts = Counter([each.version for each in sessions])
             operation = self._open_operation()
             operation.intake_delay = self._intake_delay
@@ -133,17 +132,17 @@ class SessionUpdater:
             operation = UpdateSessions(operation.gateway_id, operation.sequence + 1)
             self._operation, self._callbacks, self._record_count = operation, [], 0
             self._command_count = intake.command_count
-            self._unanswered_count += 1
-            intake.submit_operation(operation, partial(self._handle_result, self._callbacks))
+            on_result = partial(self._handle_result, operation, self._callbacks)
+            intake.submit_operation(operation, on_result)
         return operation
 
-    def _handle_result(self, callbacks: list[OnResult], result: OperationResult) -> None:
+    def _handle_result(
+        self, operation: UpdateSessions, callbacks: list[OnResult], result: OperationResult
+    ) -> None:
         if not isinstance(result, SessionUpdates):
             raise TypeError(f"the ledger answered UpdateSessions with {result}")
-        self._unanswered_count -= 1
         self.latest_version = result.latest_version
-        self._intake.cell_latency_s = result.intake_latency_ms / 1000
-        self._intake.apply_delay_s = result.apply_delay_ms / 1000
+        self._intake.record_cell_delays(result, operation.intake_delay)
         if result.is_reset:
             self.watched.clear()
         for on_result in callbacks:

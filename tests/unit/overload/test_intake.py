@@ -7,10 +7,16 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec import Struct
+from msgspec.msgpack import encode
 
+from rollex.consensus.log import Entry
 from rollex.gateway.budgets import MessageBudget
 from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.intake import REPEAT, IntakeQueue
+from rollex.ledger.blob_feed import BlobFeed
+from rollex.ledger.replica import applier
+from rollex.protocol.commands import Tick
+from rollex.protocol.envelopes import Envelope
 from rollex.protocol.errors import Reason
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Demand, Refusal, Reservation
@@ -82,6 +88,20 @@ async def test_reveals_leave_a_slow_ledger_time_for_seals(advance_clock):
             await asyncio.sleep(0)
         bundles = [each for call in ledger.submit.mock_calls for each in call.args[0].operations]
         assert sum(len(bundle.reveals) for bundle in bundles) <= MAX_SAMPLES_PER_COMMAND / 4
+
+
+def count_checksums(apply_delay_ms):
+    commands = [encode(Envelope(Tick(apply_delay_ms=apply_delay_ms)))] * 200
+    entries = [Entry(1, 100 * index, command) for index, command in enumerate(commands)]
+    return len(
+        applier.Applier(BlobFeed(0, 0), time.monotonic)
+        .run_job(applier.Job(entries=entries))
+        .checksums
+    )
+
+
+def test_delayed_applier_computes_fewer_checksums():
+    assert 0 < count_checksums(apply_delay_ms=1000) < count_checksums(apply_delay_ms=0) / 10
 
 
 @pytest.mark.parametrize("is_repeat", [False, True])

@@ -51,6 +51,19 @@ def test_cell_keeps_the_rate_of_its_slowest_stage(stage):
         check_invariants(cell.harness.state)
 
 
+def test_ledger_that_suddenly_loses_most_of_its_capacity_soon_has_a_short_queue():
+    with create_cell(load=4) as cell:
+        cell.run_for(2 * STEP_S)
+        (leader := cell.stages[IntakeStage.LEDGER]).rate = CAPACITY
+        for elapsed_s in range(1, 6 * STEP_S):
+            cell.run_for(1)
+            assert not any(gateway.intake.slowness.take_verdict() for gateway in cell.gateways)
+            if elapsed_s >= 4 * LEASE_S:
+                # Seals and verdicts wait in this queue.
+                assert leader.backlog_ms < 1500
+                assert cell.harness.state.scheduling.intake.max_sample_id is not None
+
+
 def test_steps_are_even_at_the_disk_limit():
     retention = RetentionSettings(disk_limit_mb=45)
     with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:
@@ -181,7 +194,9 @@ def test_reveals_that_go_stale_in_a_gateway_are_charged_to_nobody():
         assert cell.run_for(3 * STEP_S).trained_rate >= 0.9 * CAPACITY
 
 
-@pytest.mark.parametrize("fault", ["one gateway", "all gateways", "stores", "outage", "distance"])
+@pytest.mark.parametrize(
+    "fault", ["one gateway", "all gateways", "stores", "outage", "distance", "fsync"]
+)
 def test_gateway_sends_workers_away_only_if_the_others_are_faster(fault):
     with run_cell(1.5 * CAPACITY, LEASE_S, STEP_S, gateway_count=3, slot_count=4) as cell:
         cell.run_for(STEP_S)
@@ -193,6 +208,8 @@ def test_gateway_sends_workers_away_only_if_the_others_are_faster(fault):
             cell.stages[IntakeStage.LEDGER].stall(3 * STEP_S)
         elif fault == "distance":
             cell.gateways[0].link.latency_ms = 300
+        elif fault == "fsync":
+            cell.stages[IntakeStage.LEDGER].latency_ms = 6000
         slow_indexes = set()
         for _ in range(5):
             cell.run_for(STEP_S)

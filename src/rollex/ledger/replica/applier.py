@@ -96,7 +96,7 @@ class Report(Struct, array_like=True):
 class Applier:
     """Any exception is fatal, since the state may then differ from the other replicas'."""
 
-    # An entry that takes ledger time past a multiple of this gets a checksum with records.
+    # An entry that takes `checksum_time_ms` past a multiple of this gets a checksum with records.
     checksum_round_ms = 250
 
     def __init__(self, feed: BlobFeed, read_clock: Callable[[], float]) -> None:
@@ -135,17 +135,17 @@ class Applier:
         results, apply_time_s, checksums = [], 0.0, {}
         state = self.exchange.state
         for index, entry in enumerate(job.entries, job.previous_index + 1):
-            started_at, last_round = (
-                self._read_clock(),
-                state.cell.time_ms // self.checksum_round_ms,
-            )
+            started_at, last_round = self._read_clock(), self._get_checksum_round()
             results.append(self._apply_entry(entry, job.needs_results))
             apply_time_s += self._read_clock() - started_at
-            if (round_number := state.cell.time_ms // self.checksum_round_ms) != last_round:
+            if (round_number := self._get_checksum_round()) != last_round:
                 checksums[index] = compute_state_checksum(state, round_number)
             elif index % CHECKSUM_INTERVAL == 0:
                 checksums[index] = compute_state_checksum(state, None)
         return results, apply_time_s, checksums
+
+    def _get_checksum_round(self) -> int:
+        return self.exchange.state.cell.scheduling.intake.checksum_time_ms // self.checksum_round_ms
 
     def _apply_entry(self, entry: Entry, needs_result: bool) -> Result | None:
         if not entry.command:

@@ -55,6 +55,9 @@ _MAX_STAGE_VOTES = 100
 _EXCUSING_DELAY_SHARE, _MIN_EXCUSING_DELAY_MS = 1 / 16, 1000
 _PEAK_DECAY_RATE = 0.25
 _MIN_REPORTED_MS = 10_000
+# Checksum rounds have a fixed cost, which alone can exceed a slow applier's capacity. Their rate is
+# inversely proportional to an apply delay between these bounds.
+_MIN_CHECKSUM_DELAY_MS, _MAX_CHECKSUM_DELAY_MS = 50, 800
 
 
 def is_intake_budget_spent(state: CellState) -> bool:
@@ -94,6 +97,10 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
         return
     applied_count, lost_count = _count_ended_leases(state, tick)
     delay_ms, has_backlog = _measure_delay(state, tick, elapsed_ms)
+    checksum_delay_ms = min(
+        max(tick.apply_delay_ms, _MIN_CHECKSUM_DELAY_MS), _MAX_CHECKSUM_DELAY_MS
+    )
+    budget.checksum_time_ms += elapsed_ms * _MIN_CHECKSUM_DELAY_MS // checksum_delay_ms
     standing_ms = max(min(_STANDING_STEP_SHARE * step_ms, _MAX_STANDING_MS), _START_AFTER_MS)
     was_standing = budget.congested_ms >= standing_ms
     _count_congestion(state, delay_ms, elapsed_ms)
@@ -206,10 +213,12 @@ def _measure_delay(state: CellState, tick: Tick, elapsed_ms: int) -> tuple[int, 
 
 def _merge_gateway_delays(state: CellState) -> IntakeDelay:
     """A shared stage delays every gateway process, so a slow minority hardly counts."""
+    # A process sends its next report only after the result of the last one.
+    max_age_ms = _MAX_REPORT_AGE_MS + 2 * state.scheduling.intake.apply_delay_ms
     reports = sorted(
         gateway.intake_delay
         for gateway in state.scheduling.gateways.values()
-        if gateway.intake_delay and state.time_ms - gateway.counted_at_ms <= _MAX_REPORT_AGE_MS
+        if gateway.intake_delay and state.time_ms - gateway.counted_at_ms <= max_age_ms
     )
     if not reports:
         return IntakeDelay(0, 0, IntakeStage.LEDGER)

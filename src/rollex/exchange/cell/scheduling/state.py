@@ -182,6 +182,8 @@ class IntakeBudget(Struct):
     # The cause of most of the recent congestion, and its lead over the others.
     stage: IntakeStage = IntakeStage.LEDGER
     stage_vote_count: int = 0
+    # The clock of the checksum rounds. It runs slower than ledger time during an apply delay.
+    checksum_time_ms: int = 0
 
 
 class DiskPace(Struct, gc=False):
