@@ -187,11 +187,14 @@ class ClaimBuffer:
             if group.records:
                 self._groups.append(group)
 
-    def prioritize_expiring_groups(self, last_fresh_version: int) -> None:
+    def prioritize_expiring_groups(self, last_fresh_version: int) -> int:
+        """Move them to the front, and return the number of their samples."""
+
         def can_wait(group: _Members) -> bool:
             return all(record.version > last_fresh_version for record in group.records)
 
         self._groups = deque(sorted(self._groups, key=can_wait))
+        return sum(len(group.records) for group in self._groups if not can_wait(group))
 
     def close(self) -> None:
         for group in self._groups:

@@ -124,6 +124,9 @@ class StepPlanner:
         await self._sleep_until(self._ends_at - free_share * self._duration_s)
         buffer, free_count = self._buffer, self._max_count - self._sealed_count
         missing_count = max(0, self._min_count - self._sealed_count)
+        is_due = time.monotonic() >= self._ends_at
+        if self._has_deferred_expiring_groups and is_due and not missing_count:
+            return await self._take_deferred_claim(min(free_count, self._batch_size))
         is_burst = self._update_burst()
         self._read_ahead.set_target(0 if is_burst else free_count, self._max_bytes)
         await self._wait_for_samples()
@@ -183,6 +186,18 @@ class StepPlanner:
             self._is_drained = False
         if self._is_complete():
             self._read_next_step()
+
+    async def _take_deferred_claim(self, max_count: int) -> Claim:
+        """Claim only expiring groups: with slow seals, no claim of others would be short."""
+        buffer = self._buffer
+        self._read_ahead.set_target(0, self._max_bytes)
+        added_count = await buffer.add_samples(max_count, ClaimScope.EXPIRING)
+        expiring_count = buffer.prioritize_expiring_groups(self._step - self._settings.max_lag)
+        is_short = self._is_short_claim(added_count, max_count)
+        self._is_final, self._is_drained = True, is_short and expiring_count <= max_count
+        min_count = int(self._batch_size < self._settings.group_size)
+        count = min(max_count, buffer.sample_count)
+        return await buffer.take_claim(min_count, count, ClaimScope.EXPIRING)
 
     def _compute_end_margin_s(self) -> float:
         """Return how long before the end of the step no further batch may begin.

@@ -48,21 +48,26 @@ async def test_trainer_that_mostly_waits_waits_for_whole_groups(monkeypatch):
     assert len(await step) == 8
 
 
-@pytest.mark.parametrize("batch_s", [0, 1, 2, 3])
-async def test_timed_step_that_defers_them_takes_all_before_it_ends(monkeypatch, batch_s):
-    """The step's clock advances only in its pauses, and by `batch_s` for each batch."""
-    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+def patch_step_clock(monkeypatch, batch_s):
+    """The step's clock advances only in its pauses, and by its `batch_s` for each batch."""
+    clock = SimpleNamespace(now_s=0.0, batch_s=batch_s, monotonic=lambda: clock.now_s)
 
     async def advance_clock(_planner, deadline):
         clock.now_s = max(clock.now_s, deadline)
 
     def record_slow_seal(planner, sample_count, record_seal=steps.StepPlanner.record_seal):
-        clock.now_s += batch_s
+        clock.now_s += clock.batch_s
         record_seal(planner, sample_count)
 
     monkeypatch.setattr(steps, "time", clock)
     monkeypatch.setattr(steps.StepPlanner, "_sleep_until", advance_clock)
     monkeypatch.setattr(steps.StepPlanner, "record_seal", record_slow_seal)
+    return clock
+
+
+@pytest.mark.parametrize("batch_s", [0, 1, 2, 3])
+async def test_timed_step_that_defers_them_takes_all_before_it_ends(monkeypatch, batch_s):
+    patch_step_clock(monkeypatch, batch_s)
     harness = await create_learner_harness(
         group_size=4, max_lag=1, min_batch_samples=1, max_batch_samples=256
     )
@@ -71,6 +76,26 @@ async def test_timed_step_that_defers_them_takes_all_before_it_ends(monkeypatch,
     await harness.publish_version()
     harness.deliver_samples(harness.lease_tasks(4))
     assert len(await harness.collect_samples(duration_s=32)) == 52
+
+
+async def test_timed_step_that_defers_them_ends_although_its_seals_become_slow(monkeypatch):
+    clock = patch_step_clock(monkeypatch, batch_s=0)
+    harness = await create_learner_harness(
+        group_size=4, max_lag=1, min_batch_samples=1, max_batch_samples=256
+    )
+    expiring = [lease for lease in harness.lease_tasks(32) if lease.task_id % 4]
+    harness.deliver_samples(expiring)
+    await harness.publish_version()
+    harness.deliver_samples(harness.lease_tasks(4))
+    sample_ids = set()
+    async for batch in harness.learner.stream_batches(duration_s=32):
+        sample_ids |= {sample.record.sample_id for sample in batch.samples}
+        assert clock.now_s <= 32 + 3 * clock.batch_s
+        if clock.now_s > 24:
+            # From here on, more than a batch arrives during each seal.
+            clock.batch_s = 4
+            harness.deliver_samples(harness.lease_tasks(32))
+    assert sample_ids >= {lease.sample_id for lease in expiring}
 
 
 async def test_timed_step_of_a_busy_trainer_ends_on_time_although_every_claim_is_full(monkeypatch):
