@@ -1,11 +1,21 @@
-# One key stops a relay, or takes a gateway's egress
+# One key stopped a relay, or took a gateway's egress
 
-**Open.** Found by an independent model tester of weight delivery.
+**Found by** an independent model tester of weight delivery.
 
 **How it showed.** With eight unread streams and 40 requests, one key made a relay send nothing for 70 s. By rotating through the listed files, one took four fifths of a capped gateway. Requests for an index ran at 150 times the cap.
 
-**Cause.** A relay fetches with the last reader's token, in 32 slots that have no limit for each worker. The share of two copies is counted for 64 files, and a manifest lists more. An index is neither paced nor charged.
+**Cause.** A relay fetched with the last reader's token, so the gateway queued it behind that worker's excess streams, in 32 slots that had no limit for each worker. The share of two copies was counted for 64 files, and a manifest lists more. An index was neither paced nor charged.
 
-**Fix to try.** Limit each worker's pending fetches and its bytes per step over all files, refuse an excess request instead of queueing it, and pace indexes. The HTTP servers of relays and the dashboard also need the gateway's bound on idle connections.
+**Fix.** A fetch that others wait for never depends on one worker's standing.
 
-**Expected failures.** Two tests in `tests/unit/weights/test_readers.py`.
+- A relay fetches with the token of the worker that began the fetch. The gateway refuses a relayed request past that worker's share instead of delaying it, and the other readers then fetch with their own tokens. The nginx file sends `Via` and `Priority` for the same reason.
+- A worker has at most 4 fetches, and a file 16. Its further chunks are not marked as pending while it waits.
+- Counts outlast the 64 most recent files. They restart once, which frees the memory of the workers that read the file when it was new.
+- An index is paced and charged like chunks.
+- Relays and the dashboard accept connections as a gateway does, with its bounds on anonymous and idle ones.
+
+**Options not taken.** Capping the priority by the kind of file would slow reserved joins, which read snapshots as `u=0`. Weighing workers instead of priorities in the pacer would let a thousand workers that catch up starve the forwarders. Only the grant knows a stream's true priority, and a 0.7.0 worker does not show it to a gateway.
+
+**Cost.** An index waits for the capped egress. A new key can still take two copies of each listed file, once, at the highest priority.
+
+**Tests.** `tests/unit/weights/test_readers.py` and `tests/integration/weights/test_relay_limits.py`. Two older tests assumed that an index bypasses the pacer; one now waits for it, and the other's stalled pacer lets it pass.

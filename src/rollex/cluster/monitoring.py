@@ -87,11 +87,6 @@ def create_admin_app(check_health: HealthCheck) -> web.Application:
     return app
 
 
-def serve_app(config: Config, app: web.Application, port: int) -> AbstractAsyncContextManager[int]:
-    """Serve `app` on `config.listen_host`, with the machine's certificate if TLS is on."""
-    return serve_http(app, config.listen_host, port, load_server_context(config))
-
-
 def serve_admin_port(
     config: Config, port: int, check_health: HealthCheck
 ) -> AbstractAsyncContextManager[int]:
@@ -109,4 +104,4 @@ def serve_admin_port(
 
     app = create_admin_app(check_process)
     app.middlewares.append(require_token)
-    return serve_app(config, app, port)
+    return serve_http(app, config.listen_host, port, load_server_context(config))

@@ -9,11 +9,15 @@ from functools import partial
 from aiohttp import web
 
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, create_admin_app
+from rollex.gateway.download_connections import DownloadConnections
+from rollex.gateway.listener import serve_with_accept_queue
 from rollex.transport.addresses import parse_address
 from rollex.transport.http import serve_http
 from rollex.weights.swarm.relay import RelayOptions, RelayService
 
 logger = logging.getLogger(__name__)
+
+_PRUNE_INTERVAL_S = 60.0
 
 
 async def serve_relay(
@@ -25,14 +29,16 @@ async def serve_relay(
     """Serve until cancelled."""
     relay, app = RelayService(options), web.Application()
     app.add_routes(relay.create_routes())
-    apps = [(app, listen_address)]
-    if admin_address is not None:
-        apps.append(
-            (create_admin_app(partial(relay.check_health, HEALTH_TIMEOUT_S)), admin_address)
-        )
+    connections = DownloadConnections()
+    app.on_response_prepare.append(connections.authenticate_download)
     async with aclosing(relay), AsyncExitStack() as servers:
-        for app, address in apps:
-            server = serve_http(app, *parse_address(address), server_context)
+        server = serve_with_accept_queue(app, *parse_address(listen_address), server_context)
+        await servers.enter_async_context(server)
+        if admin_address is not None:
+            admin_app = create_admin_app(partial(relay.check_health, HEALTH_TIMEOUT_S))
+            server = serve_http(admin_app, *parse_address(admin_address), server_context)
             await servers.enter_async_context(server)
         logger.info("relaying %s on %s", ", ".join(options.upstream_urls), listen_address)
-        await asyncio.Future()
+        while True:
+            await asyncio.sleep(_PRUNE_INTERVAL_S)
+            connections.prune_connections(banned_worker_ids=())

@@ -12,16 +12,17 @@ from aiohttp.typedefs import Handler
 from prometheus_client import REGISTRY
 
 from rollex.cluster.clients import Clients
+from rollex.cluster.config.credentials import load_server_context
 from rollex.cluster.config.schema import Config
 from rollex.cluster.monitoring import (
     build_unauthorized_error,
     create_token_loader,
     is_authorized,
-    serve_app,
 )
 from rollex.cluster.roles import run_role
 from rollex.dashboard.metrics import ClusterCollector
 from rollex.dashboard.monitor import Monitor
+from rollex.gateway.listener import serve_with_accept_queue
 from rollex.protocol.roles import Role
 
 _STATIC_FILES = {
@@ -47,7 +48,8 @@ def run_dashboard_process(config: Config) -> None:
         monitor = Monitor(clients)
         REGISTRY.register(ClusterCollector(lambda: monitor.status))
         app = create_dashboard_app(monitor, create_token_loader(config), config.dashboard.public)
-        async with serve_app(config, app, config.dashboard.port):
+        address = (config.listen_host, config.dashboard.port)
+        async with serve_with_accept_queue(app, *address, load_server_context(config)):
             await monitor.run()
 
     run_role(config, Role.DASHBOARD, config.admin.dashboard_port, serve)

@@ -10,7 +10,8 @@ import time
 from collections.abc import Callable
 from typing import cast
 
-from rollex.gateway import metrics
+from prometheus_client import Counter
+
 from rollex.transport.forwarding import ForwardingProtocol
 from rollex.transport.http import KEEPALIVE_TIMEOUT_S
 
@@ -23,6 +24,11 @@ SLICE_BYTES = 1024
 MAX_ANONYMOUS_BYTES = 65_536
 # Each takes a descriptor and, with TLS, about 60 KB.
 MAX_ANONYMOUS_CONNECTIONS = 8192
+
+DROPPED_CONNECTIONS = Counter(
+    "rollex_dropped_connections",
+    "Connections closed before their handshake, because the client had left or the queue was full",
+)
 
 
 class AnonymousConnections:
@@ -47,7 +53,7 @@ class AnonymousConnections:
                 self._largest if len(self._largest) > 1 else next(iter(self._by_source.values()))
             )
             self.remove_connection(oldest := next(iter(evicted)))
-            metrics.DROPPED_CONNECTIONS.inc()
+            DROPPED_CONNECTIONS.inc()
             oldest.close()
 
     def remove_connection(self, connection: "AnonymousConnection") -> None:

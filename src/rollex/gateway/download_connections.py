@@ -4,7 +4,11 @@ from collections.abc import Container
 
 from aiohttp import web
 
+from rollex.gateway.listener import mark_authenticated
 from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
+from rollex.weights.swarm.http_source import PATH_PREFIX
+from rollex.weights.swarm.server import get_token
+from rollex.weights.swarm.tokens import parse_worker_id
 
 MAX_CONNECTIONS_PER_WORKER = 4 * MAX_SESSIONS_PER_WORKER
 
@@ -13,6 +17,16 @@ class DownloadConnections:
     def __init__(self) -> None:
         # By worker ID, oldest first.
         self._handlers: dict[int, list[web.RequestHandler]] = {}
+
+    async def authenticate_download(
+        self, request: web.Request, response: web.StreamResponse
+    ) -> None:
+        """Only a request with a valid download token gets this status on these paths."""
+        is_download = response.status == web.HTTPOk.status_code and request.path.startswith(
+            PATH_PREFIX
+        )
+        if is_download and mark_authenticated(request):
+            self.add_connection(parse_worker_id(get_token(request)), request.protocol)
 
     def add_connection(self, worker_id: int, handler: web.RequestHandler) -> None:
         handlers = self._handlers.setdefault(worker_id, [])

@@ -17,8 +17,7 @@ from ssl import SSLContext
 
 from aiohttp import web
 
-from rollex.gateway import metrics
-from rollex.gateway.anonymous import AnonymousConnection, AnonymousConnections
+from rollex.gateway.anonymous import DROPPED_CONNECTIONS, AnonymousConnection, AnonymousConnections
 from rollex.gateway.fair_queue import FairQueue, compute_source
 from rollex.gateway.handshake_threads import HandshakeThreads
 from rollex.gateway.tls import TlsConnection
@@ -233,5 +232,5 @@ def _is_closed_by_peer(connection: socket.socket) -> bool:
 
 
 def _drop_connection(connection: socket.socket | AnonymousConnection) -> None:
-    metrics.DROPPED_CONNECTIONS.inc()
+    DROPPED_CONNECTIONS.inc()
     connection.close()

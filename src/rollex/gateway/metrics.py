@@ -7,10 +7,6 @@ ACKNOWLEDGEMENT_SECONDS = Histogram(
 )
 REFUSALS = Counter("rollex_refusals", "Worker requests that were refused", ["reason"])
 CONNECTED_WORKERS = Gauge("rollex_connected_workers", "Authenticated worker connections")
-DROPPED_CONNECTIONS = Counter(
-    "rollex_dropped_connections",
-    "Connections closed before their handshake, because the client had left or the queue was full",
-)
 ISOLATED = Gauge("rollex_gateway_isolated", "1 if only other gateways reach the ledger or stores")
 
 

@@ -54,10 +54,7 @@ from rollex.protocol.messages import (
 )
 from rollex.protocol.operations import DetachSession, OperationResult
 from rollex.protocol.queries import RunView
-from rollex.weights.swarm.http_source import PATH_PREFIX
 from rollex.weights.swarm.member import Member
-from rollex.weights.swarm.server import get_token
-from rollex.weights.swarm.tokens import parse_worker_id
 
 logger = logging.getLogger(__name__)
 
@@ -144,7 +141,7 @@ class _Gateway:
         app.router.add_get(r"/v{version:\d{1,9}}/session", self._refuse_protocol_version)
         app.add_routes(self._isolation.create_routes())
         app.add_routes(self._weights.create_routes())
-        app.on_response_prepare.append(self._authenticate_download)
+        app.on_response_prepare.append(self._download_connections.authenticate_download)
         options = self._options
         async with (
             serve_with_accept_queue(
@@ -349,17 +346,6 @@ class _Gateway:
                     for key, budget in self._context.budgets.items()
                     if budget.last_spent_at >= cutoff
                 }
-
-    async def _authenticate_download(
-        self, request: web.Request, response: web.StreamResponse
-    ) -> None:
-        """Only a request with a valid download token gets this status on these paths."""
-        is_download = response.status == web.HTTPOk.status_code and request.path.startswith(
-            PATH_PREFIX
-        )
-        if is_download and mark_authenticated(request):
-            worker_id = parse_worker_id(get_token(request))
-            self._download_connections.add_connection(worker_id, request.protocol)
 
 
 def _refuse_excess_worker(channel: Channel) -> None:

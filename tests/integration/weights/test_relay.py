@@ -175,7 +175,8 @@ async def test_ban_ends_a_stream_in_progress(
 ) -> None:
     async def send_first_bytes(_pacer, write, data, _priority) -> None:
         await write(data)
-        await asyncio.Event().wait()
+        if data != chain.blobs[digest]:  # The relay needs the index first.
+            await asyncio.Event().wait()
 
     monkeypatch.setattr("rollex.weights.swarm.relay.ACCESS_LIFETIME_S", 0)
     monkeypatch.setattr("rollex.weights.swarm.server.STREAM_TIMEOUT_S", 10**4)

@@ -1,13 +1,22 @@
-"""Requests for made-up files at a relay."""
+"""What one key, or a client without one, can take of a relay."""
 
 import asyncio
 import contextlib
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
 
+from rollex.cluster.relay import serve_relay
+from rollex.gateway import anonymous
 from rollex.gateway.weights import WeightServiceOptions
+from rollex.protocol.swarm import Priority
+from rollex.weights.cache import chunks
+from rollex.weights.files import store_file
+from rollex.weights.swarm.http_source import PATH_PREFIX, HttpSource
+from rollex.weights.swarm.pacing import Pacer
 from rollex.weights.swarm.relay import RelayOptions, RelayService
+from rollex.weights.swarm.transport import HttpTransport
 from tests.support.waiting import wait_until
 from tests.support.weights import VersionChain, fetch_status, open_swarm, serve_routes
 
@@ -47,3 +56,88 @@ async def test_four_keys_cannot_block_a_relay_while_a_store_is_down(chain):
             finally:
                 is_store_up.set()
                 await asyncio.gather(*requests)
+
+
+async def fetch_path(url, path, token):
+    headers = {"Authorization": f"Bearer {token}"}
+    async with aiohttp.request("GET", f"{url}{PATH_PREFIX}/{path}", headers=headers) as response:
+        return await response.read() if response.ok else None
+
+
+@pytest.mark.parametrize("content", ["index", "chunks/0-1"])
+async def test_fetch_that_a_key_past_its_share_began_serves_the_other_readers(
+    chain, monkeypatch, content
+):
+    digest = chain.artifacts[0].file.index_digest
+    index = await chain.source.fetch_index(digest)
+    path, is_second_waiting, waiting_ids = f"{digest.hex()}/{content}", asyncio.Event(), []
+    used_tokens = []
+    async with open_swarm(chain, WeightServiceOptions()) as swarm:
+        tokens = [*map(swarm.service.create_token, range(2))]
+        expected = await fetch_path(swarm.url, path, tokens[1])
+        for _ in range(3):
+            await fetch_path(swarm.url, f"{digest.hex()}/chunks/0-{index.chunk_count}", tokens[0])
+        relay = RelayService(RelayOptions(upstream_urls=[swarm.url], cache_bytes=10**7))
+        async with contextlib.aclosing(relay), serve_routes(relay.create_routes()) as url:
+            if content != "index":
+                await fetch_path(url, f"{digest.hex()}/index", tokens[1])
+            share_fetch, stream_body = chunks._share_fetch, relay._transport.stream_body
+
+            async def record_reader(wait, worker_id):
+                if (wait.func.__name__ == "_wait_for_index") == (content == "index"):
+                    waiting_ids.append(worker_id)
+                    if worker_id == 1:
+                        is_second_waiting.set()
+                return await share_fetch(wait, worker_id)
+
+            async def delay_fetch(fetch_url, token, priority):
+                if fetch_url.endswith(content):
+                    used_tokens.append(token)
+                    await is_second_waiting.wait()
+                async for data in stream_body(fetch_url, token, priority):
+                    yield data
+
+            monkeypatch.setattr(chunks, "_share_fetch", record_reader)
+            monkeypatch.setattr(relay._transport, "stream_body", delay_fetch)
+            first = asyncio.create_task(fetch_path(url, path, tokens[0]))
+            await wait_until(lambda: waiting_ids)
+            assert await fetch_path(url, path, tokens[1]) == expected
+            await asyncio.gather(first, return_exceptions=True)
+            assert used_tokens == tokens
+
+
+async def test_index_is_paced_and_counts_towards_the_share(monkeypatch):
+    chain, priorities, send_bytes = VersionChain(), [], Pacer.send_bytes
+
+    async def record_priority(pacer, write, data, priority):
+        priorities.append(priority)
+        await send_bytes(pacer, write, data, priority)
+
+    monkeypatch.setattr(Pacer, "send_bytes", record_priority)
+    stored_file, _ = await store_file(chain.put_blobs, b"x")
+    await chain.publish_versions()
+    async with open_swarm(chain, WeightServiceOptions()) as swarm:
+        transport = HttpTransport()
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(transport.close)
+            source = HttpSource(transport, swarm.url, lambda _: swarm.service.create_token(0))
+            for _ in range(5):
+                await source.fetch_index(stored_file.index_digest)
+    assert (priorities[0], priorities[-1], len(priorities)) == (Priority.NEWEST, Priority.BULK, 5)
+
+
+async def test_relay_bounds_its_idle_connections(monkeypatch, unused_tcp_port):
+    monkeypatch.setattr(anonymous, "MAX_ANONYMOUS_CONNECTIONS", 2)
+    options = RelayOptions(upstream_urls=["http://127.0.0.1:1"], cache_bytes=10**6)
+    task = asyncio.create_task(serve_relay(options, f"127.0.0.1:{unused_tcp_port}", None, None))
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(asyncio.wait, [task])
+        stack.callback(task.cancel)
+        await asyncio.sleep(0)
+        readers = []
+        for _ in range(3):
+            reader, writer = await asyncio.open_connection("127.0.0.1", unused_tcp_port)
+            stack.callback(writer.close)
+            writer.write(b"GET /")
+            readers.append(reader)
+        await wait_until(lambda: any(each.at_eof() or each.exception() for each in readers))

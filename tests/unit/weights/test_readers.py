@@ -9,8 +9,9 @@ import pytest
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.chunks import ChunkCache
+from rollex.weights.cache.fetch_slots import MAX_FETCHES_PER_WORKER
 from rollex.weights.swarm.readers import MAX_STREAMS_PER_WORKER, Readers
-from tests.support.known_issues import is_true_within, mark_known_issue
+from tests.support.waiting import wait_until
 from tests.support.weights import VersionChain
 
 
@@ -33,17 +34,17 @@ async def test_third_copy_of_a_file_exceeds_the_share_of_that_worker_only():
     assert results == [False, False, True, False, False]
 
 
-@mark_known_issue("the counts of 64 files are kept, and a manifest lists more")
-async def test_rotation_through_the_listed_files_exceeds_the_share():
+@pytest.mark.parametrize("file_count", [66, 250])
+async def test_rotation_through_the_listed_files_exceeds_the_share(file_count):
     readers, results = Readers(10), []
-    for file_index in [*range(66)] * 3:
+    for file_index in [*range(file_count)] * 4:
         with readers.open_stream(0):
             async with readers.charge_bytes(0, bytes([file_index]), 100, 100) as is_excess:
                 results.append(is_excess)
-    assert results[-1]
+    assert results[3 * file_count - 1]
+    assert all(results[-file_count:])
 
 
-@mark_known_issue("a relay's fetch slots have no limit for each worker")
 async def test_stalled_fetches_of_one_reader_leave_a_slot_for_another_file():
     chain = VersionChain()
     await chain.publish_versions(2)
@@ -66,7 +67,36 @@ async def test_stalled_fetches_of_one_reader_leave_a_slot_for_another_file():
         await cache.fetch_index(index_digest)
     tasks = [asyncio.create_task(read_chunk(stalled, index)) for index in range(40)]
     tasks.append(asyncio.create_task(read_chunk(other, 0)))
-    is_served = await is_true_within(tasks[-1].done, 2)
+    await wait_until(tasks[-1].done)
+    assert tasks[-1].exception() is None
     await cache.close()
     await asyncio.gather(*tasks, return_exceptions=True)
-    assert is_served
+
+
+async def test_stalled_fetches_of_one_worker_do_not_delay_another_worker_in_the_same_file():
+    chain = VersionChain()
+    await chain.publish_versions()
+    digest, started_chunks = chain.artifacts[0].file.index_digest, []
+
+    async def stall_first_fetches(index_digest, index, chunks, priority):
+        started_chunks.append(chunks.start)
+        if len(started_chunks) <= MAX_FETCHES_PER_WORKER:
+            await asyncio.Event().wait()
+        async for data in chain.source.stream_chunks(index_digest, index, chunks, priority):
+            yield data
+
+    async def read_chunk(chunk_index, worker_id):
+        chunks = range(chunk_index, chunk_index + 1)
+        stream = cache.stream_chunks(digest, index, chunks, Priority.NEWEST, worker_id)
+        return b"".join([data async for data in stream])
+
+    cache = ChunkCache(Mock(wraps=chain.source, stream_chunks=stall_first_fetches), 10**6)
+    index = await cache.fetch_index(digest)
+    tasks = [asyncio.create_task(read_chunk(chunk_index, 0)) for chunk_index in range(40)]
+    await wait_until(lambda: len(started_chunks) >= MAX_FETCHES_PER_WORKER)
+    # The first worker has asked for this chunk too.
+    assert await read_chunk(39, 1) == chain.blobs[index.get_digest(39)]
+    assert started_chunks == [*range(MAX_FETCHES_PER_WORKER), 39]
+    for task in tasks:
+        task.cancel()
+    await cache.close()

@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass, field
 
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
 
-# A relay fetches several pieces at once with one worker's token.
+# A worker's streams include those that relays open for it.
 MAX_STREAMS_PER_WORKER = 16 * MAX_SESSIONS_PER_WORKER
 # The second copy is for streams that were interrupted.
 _COPIES_PER_WORKER = 2
-_MAX_TRACKED_FILES = 64
+# Most workers read only recent files. A file's counts restart once, when it is no longer recent,
+# which frees their memory.
+_RECENT_FILE_COUNT = 64
+_MAX_TRACKED_FILES = 16_384
 
 
 @dataclass(slots=True)
@@ -29,6 +32,7 @@ class Readers:
         self._readers: dict[int, _Reader] = {}
         # By index digest, oldest first, and then by worker ID.
         self._requested_bytes: dict[bytes, Counter[int]] = {}
+        self._recent_counts: deque[Counter[int]] = deque()
 
     @contextlib.contextmanager
     def open_stream(self, worker_id: int) -> Iterator[None]:
@@ -48,13 +52,31 @@ class Readers:
 
     @contextlib.asynccontextmanager
     async def charge_bytes(
-        self, worker_id: int, index_digest: bytes, byte_count: int, file_size: int
+        self,
+        worker_id: int,
+        index_digest: bytes,
+        byte_count: int,
+        file_size: int,
+        is_relayed: bool = False,
     ) -> AsyncIterator[bool]:
-        """Yield whether an open stream exceeds the share. A worker's excess streams take turns."""
-        requested_bytes = self._requested_bytes.setdefault(index_digest, Counter())
+        """Yield whether an open stream exceeds the share. A worker's excess streams take turns.
+
+        Other workers wait for a relay's stream, so that one is refused instead of delayed.
+        """
+        if index_digest not in self._requested_bytes:
+            self._track_file(index_digest)
+        requested_bytes = self._requested_bytes[index_digest]
         requested_bytes[worker_id] += byte_count
-        if len(self._requested_bytes) > _MAX_TRACKED_FILES:
-            del self._requested_bytes[next(iter(self._requested_bytes))]
         is_excess = requested_bytes[worker_id] > _COPIES_PER_WORKER * file_size
+        if is_excess and is_relayed:
+            raise RefusedError(Reason.RATE_LIMITED, f"worker {worker_id} has had its share")
         async with self._readers[worker_id].excess_lock if is_excess else contextlib.nullcontext():
             yield is_excess
+
+    def _track_file(self, index_digest: bytes) -> None:
+        self._requested_bytes[index_digest] = Counter()
+        self._recent_counts.append(self._requested_bytes[index_digest])
+        if len(self._recent_counts) > _RECENT_FILE_COUNT:
+            self._recent_counts.popleft().clear()
+        if len(self._requested_bytes) > _MAX_TRACKED_FILES:
+            del self._requested_bytes[next(iter(self._requested_bytes))]

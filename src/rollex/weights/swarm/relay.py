@@ -32,6 +32,7 @@ from rollex.weights.swarm.server import (
     ACCESS_LIFETIME_S,
     LISTED_PARAMETER,
     MAX_STREAMS_PER_PROCESS,
+    RELAY_VIA_PREFIX,
     ChunkServer,
 )
 from rollex.weights.swarm.transport import HttpTransport
@@ -42,10 +43,12 @@ T = TypeVar("T")
 
 # A call that is cancelled after this long demotes its upstream. Workers time out after 5 s.
 SLOW_UPSTREAM_DURATION_S = 2.0
-_MAX_FILES_WITH_TOKENS = 1024
+_MAX_LISTED_FILES = 1024
+# The token of the request being served. A fetch inherits that of the request that began it.
+_token = ContextVar("token", default="")
 # The relays that the request being served has passed (RFC 9110, section 7.6.3).
 _via = ContextVar("via", default="")
-_VIA_ENTRY = re.compile(r"1\.1 rollex-[0-9a-f]{16}")
+_VIA_ENTRY = re.compile(re.escape(RELAY_VIA_PREFIX) + "[0-9a-f]{16}")
 _MAX_HOP_COUNT = 32
 
 
@@ -133,7 +136,7 @@ async def _call_within(call: Awaitable[T], timeout_s: float | None) -> T:
 
 class RelayService:
     def __init__(self, options: RelayOptions) -> None:
-        self._via_entry = f"1.1 rollex-{secrets.token_hex(8)}"
+        self._via_entry = f"{RELAY_VIA_PREFIX}{secrets.token_hex(8)}"
         self._transport = HttpTransport(
             ssl=options.upstream_ssl or True,
             get_headers=lambda: {"Via": _via.get() + self._via_entry},
@@ -143,15 +146,13 @@ class RelayService:
         random.shuffle(urls)
         for url in urls:
             self._transport.add_gateway(url)
-        # The last valid token for each index digest, oldest first.
-        self._tokens: dict[bytes, str] = {}
         # By token and index digest, whether the upstream lists the file.
         self._valid_requests: dict[tuple[str, bytes], bool] = {}
-        self._listed_digests: set[bytes] = set()
+        # Oldest first.
+        self._listed_digests: dict[bytes, None] = {}
         self._valid_until = 0.0
         self._upstreams = {
-            url: HttpSource(self._transport, url, lambda digest: self._tokens.get(digest, ""))
-            for url in urls
+            url: HttpSource(self._transport, url, lambda _: _token.get()) for url in urls
         }
         self._upstream = FailoverSource(self._upstreams.values())
         self._cache = ChunkCache(self._upstream, options.cache_bytes)
@@ -202,14 +203,12 @@ class RelayService:
             is_listed = await self._upstream.check_token(token, index_digest)
             self._valid_requests[token, index_digest] = is_listed
         if is_listed:
-            self._listed_digests.add(index_digest)
+            self._listed_digests[index_digest] = None
         else:
-            self._listed_digests.discard(index_digest)
-        self._tokens[index_digest] = token
-        if len(self._tokens) > _MAX_FILES_WITH_TOKENS:
-            oldest_digest = next(iter(self._tokens))
-            del self._tokens[oldest_digest]
-            self._listed_digests.discard(oldest_digest)
+            self._listed_digests.pop(index_digest, None)
+        if len(self._listed_digests) > _MAX_LISTED_FILES:
+            del self._listed_digests[next(iter(self._listed_digests))]
+        _token.set(token)
 
     async def _probe_upstream(self, url: str, timeout_s: float) -> str | None:
         """Return the failure, if any. The path has no route, so status 404 is expected."""

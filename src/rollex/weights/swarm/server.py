@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
 
 from aiohttp import web
@@ -30,6 +30,9 @@ ACCESS_LIFETIME_S = 10
 TOKEN_CHECK_INTERVAL_S = 1.0
 # An access check with this query parameter gets it back as its body if the run lists the file.
 LISTED_PARAMETER = "listed"
+# Begins a relay's entry in the `Via` header.
+RELAY_VIA_PREFIX = "1.1 rollex-"
+_MAX_INDEX_HEADER_BYTES = 32
 # With `Vary`, a cache that does not check tokens shares nothing.
 _IMMUTABLE = {"Cache-Control": "public, max-age=31536000, immutable", "Vary": "Authorization"}
 _ACCESS_GRANTED = {"Cache-Control": f"max-age={ACCESS_LIFETIME_S}", "Vary": "Authorization"}
@@ -81,9 +84,7 @@ class ChunkServer:
         try:
             with self._readers.open_stream(worker_id):
                 index = await self._fetch_index(index_digest, worker_id)
-                if "start" not in request.match_info:
-                    return web.Response(body=encode_index(index), headers=_IMMUTABLE)
-                return await self._send_chunks(request, worker_id, index_digest, index)
+                return await self._send_content(request, worker_id, index_digest, index)
         except RefusedError as error:
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE, text=error.detail) from error
 
@@ -111,36 +112,44 @@ class ChunkServer:
             logger.debug("index %s is unavailable: %s", index_digest.hex(), error)
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE) from error
 
-    async def _send_chunks(
+    async def _send_content(
         self, request: web.Request, worker_id: int, index_digest: bytes, index: FileIndex
     ) -> web.StreamResponse:
-        chunks = range(int(request.match_info["start"]), int(request.match_info["stop"]))
-        if not chunks or chunks.stop > index.chunk_count:
-            raise web.HTTPNotFound(
-                headers=_UNCACHEABLE, text=f"{chunks} is not within {index.chunk_count} chunks"
-            )
+        """Send the index or the requested chunks, within the worker's share of both."""
         priority = _PRIORITIES.get(request.headers.get("Priority", ""), Priority.BULK)
+        if "start" in request.match_info:
+            chunks = range(int(request.match_info["start"]), int(request.match_info["stop"]))
+            if not chunks or chunks.stop > index.chunk_count:
+                raise web.HTTPNotFound(
+                    headers=_UNCACHEABLE, text=f"{chunks} is not within {index.chunk_count} chunks"
+                )
+            byte_count = index.count_bytes(chunks)
+            stream = self._source.stream_chunks(index_digest, index, chunks, priority, worker_id)
+        else:
+            body = encode_index(index)
+            byte_count, stream = len(body), _stream_body(body)
+        file_size = index.size + len(index.digests) + _MAX_INDEX_HEADER_BYTES
+        is_relayed = any(RELAY_VIA_PREFIX in via for via in request.headers.getall("Via", ()))
         charge = self._readers.charge_bytes(
-            worker_id, index_digest, index.count_bytes(chunks), index.size
+            worker_id, index_digest, byte_count, file_size, is_relayed
         )
         async with charge as is_excess:
             priority = Priority.BULK if is_excess else priority
-            return await self._stream_chunks(request, index_digest, index, chunks, priority)
+            return await self._send_stream(request, index_digest, stream, byte_count, priority)
 
-    async def _stream_chunks(
+    async def _send_stream(
         self,
         request: web.Request,
         index_digest: bytes,
-        index: FileIndex,
-        chunks: range,
+        stream: AsyncGenerator[Bytes, None],
+        byte_count: int,
         priority: Priority,
     ) -> web.StreamResponse:
         response = web.StreamResponse(headers=_IMMUTABLE)
-        byte_count = response.content_length = index.count_bytes(chunks)
+        response.content_length = byte_count
         # aiohttp has no public way to write the headers of a stream with its first bytes.
         response._send_headers_immediately = byte_count > MIN_RUN_BYTES
         loop = asyncio.get_running_loop()
-        stream = self._source.stream_chunks(index_digest, index, chunks, priority)
         watcher: asyncio.Handle | asyncio.Task[None]
 
         def start_watcher() -> None:
@@ -154,7 +163,8 @@ class ChunkServer:
 
                 async def write(data: Bytes) -> None:
                     await response.write(data)
-                    SENT_BYTES.inc(len(data))
+                    if "start" in request.match_info:
+                        SENT_BYTES.inc(len(data))
                     # Moving a timer costs as much as a small write.
                     if (timeout.when() or 0) < loop.time() + STREAM_TIMEOUT_S:
                         timeout.reschedule(loop.time() + 2 * STREAM_TIMEOUT_S)
@@ -182,6 +192,10 @@ class ChunkServer:
             await asyncio.sleep(TOKEN_CHECK_INTERVAL_S)
         if request.transport is not None:
             request.transport.abort()
+
+
+async def _stream_body(body: bytes) -> AsyncGenerator[Bytes, None]:
+    yield body
 
 
 def get_token(request: web.Request) -> str:
