@@ -8,8 +8,8 @@
 
 **Fix.** A read that began over 15 s ago is "out of date", a dead node has a state and a notice, and a page without an answer drops its badges. A repeated value is not charted. The notice stays in view, a reload forgets a wrong token, and account names wrap.
 
-**Still open.** The peaks of the backlog chart are lost at a restart. The ledger would have to record them.
+The ledger records the backlogs' peaks between versions at each tick, so they outlast a restart of the dashboard. With several cells the chart shows the sum of the cells' peaks.
 
 **Cost.** In the thinned part of the history, a measurement equal to the one before it is not charted.
 
-**Tests.** `tests/unit/dashboard/test_monitor.py`, `test_learning_series_repeats_no_measurement`, and the browser test. Expected failure: `test_backlog_peak_outlasts_a_restart_of_the_dashboard`.
+**Tests.** `tests/unit/dashboard/test_monitor.py`, `test_learning_series_repeats_no_measurement`, `test_backlog_peak_outlasts_a_restart_of_the_dashboard` and the browser test.

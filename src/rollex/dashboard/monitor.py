@@ -88,7 +88,6 @@ class Monitor:
         self._steps: list[StepSummary] = []
         self._history: list[HistoryPoint] = []
         self._sections: dict[str, Any] = {"run": None, "samples": None}
-        self._backlog_peaks = timeline.BacklogPeaks()
         self._sample_refresh: asyncio.Task[None] | None = None
         # When `status`, and the status in `_sections`, were read.
         self._polled_at_s = self._refreshed_at_s = time.monotonic()
@@ -207,7 +206,6 @@ class Monitor:
         if (run_id := runs[0].run_id) != self._run_id:
             self._run_id, self._reporter, self._readings, self._versions = run_id, None, {}, []
             self._sections = {"run": None, "samples": None}
-            self._backlog_peaks = timeline.BacklogPeaks()
             if self._sample_refresh is not None:
                 self._sample_refresh.cancel()
                 self._sample_refresh = None
@@ -222,7 +220,6 @@ class Monitor:
         if status.version is None:
             sections["samples"] = []
             return
-        self._backlog_peaks.add_reading(status)
         if (versions := [reading.status.version for reading in readings]) != self._versions:
             self._history = merge_histories([reading.history for reading in readings])
             self._steps = merge_steps([reading.steps for reading in readings])
@@ -230,8 +227,7 @@ class Monitor:
             sections["learning"] = timeline.build_learning_series(self._history, self._steps)
             sections["held_out"] = timeline.build_held_out_series(self._history)
         sections["supply"] = timeline.summarize_supply(status, self._steps)
-        history = self._backlog_peaks.apply_to_history(self._history)
-        sections["fleet"] = timeline.build_fleet_series(history, status)
+        sections["fleet"] = timeline.build_fleet_series(self._history, status)
         self._refreshed_at_s = polled_at_s
 
     async def _refresh_samples(self) -> None:

@@ -1,6 +1,6 @@
 """Turns the ledger's steps and history into the dashboard's figures and chart series."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any
@@ -17,38 +17,6 @@ EFFICIENCY_WINDOW_MS = 120_000
 RECENT_STEP_COUNT = 20
 # The standard error of an accuracy over this many independent samples is at most 3 points.
 MIN_SAMPLES_PER_HELD_OUT_POINT = 256
-
-
-class BacklogPeaks:
-    """The ledger's history has the backlogs only at publications, and none happens in a stall."""
-
-    def __init__(self) -> None:
-        # The largest rescore and audit backlogs before each version.
-        self._peaks: dict[int, tuple[int, int]] = {}
-
-    def add_reading(self, status: Status) -> None:
-        self._raise_peak((status.version or 0) + 1, status.rescore_backlog, status.audit_backlog)
-
-    def apply_to_history(self, history: Sequence[HistoryPoint]) -> list[HistoryPoint]:
-        """Return `history` with the largest backlogs since each point's predecessor."""
-        versions = [point.step.version for point in history]
-        # The peak of a version that `history` has dropped moves to the next point.
-        for version in self._peaks.keys() - versions:
-            if (index := bisect_left(versions, version)) < len(versions):
-                self._raise_peak(versions[index], *self._peaks.pop(version))
-        peaks = (
-            self._raise_peak(point.step.version, point.rescore_backlog, point.audit_backlog)
-            for point in history
-        )
-        return [
-            replace(point, rescore_backlog=rescore_count, audit_backlog=audit_count)
-            for point, (rescore_count, audit_count) in zip(history, peaks, strict=True)
-        ]
-
-    def _raise_peak(self, version: int, rescore_count: int, audit_count: int) -> tuple[int, int]:
-        peak = self._peaks.get(version, (0, 0))
-        self._peaks[version] = max(peak[0], rescore_count), max(peak[1], audit_count)
-        return self._peaks[version]
 
 
 def summarize_supply(status: Status, steps: Sequence[StepSummary]) -> dict[str, Any]:

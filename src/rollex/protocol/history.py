@@ -10,5 +10,6 @@ class HistoryPoint(Struct):
 
     step: StepSummary
     totals: Totals
+    # The largest since the previous point.
     rescore_backlog: int
     audit_backlog: int

@@ -5,7 +5,6 @@ import pytest
 from rollex.dashboard import timeline
 from rollex.protocol.queries import GetHistory, GetStatus, ListSteps
 from tests.support.exchange import Harness
-from tests.support.known_issues import mark_known_issue
 
 
 def test_history_covers_a_long_run_in_bounded_space():
@@ -48,14 +47,14 @@ def test_wait_for_an_acknowledgement_does_not_count_as_generation():
 
 
 def test_backlog_of_a_stall_stays_in_the_history():
-    harness, peaks = Harness(), timeline.BacklogPeaks()
+    harness = Harness()
     harness.publish(2)
     harness.add_volunteer().submit_samples(2)
-    peaks.add_reading(harness.exchange.query(GetStatus()))
+    harness.advance_time(5)
     harness.verify_all()
     for version_count in (1, 1500):
         harness.publish(version_count)
-        history = peaks.apply_to_history(harness.exchange.query(GetHistory()))
+        history = harness.exchange.query(GetHistory())
         assert [point.rescore_backlog for point in history if point.rescore_backlog] == [2]
 
 
@@ -70,12 +69,11 @@ def test_learning_series_repeats_no_measurement():
     assert [point["metrics"]["accuracy"] for point in series if point["metrics"]] == [0.25, 0.5]
 
 
-@mark_known_issue("only the dashboard's memory has the peaks of the backlog")
 def test_backlog_peak_outlasts_a_restart_of_the_dashboard():
     harness = Harness()
     harness.add_volunteer().submit_samples(2)
     harness.advance_time(5)
     harness.verify_all()
     harness.publish()
-    history = timeline.BacklogPeaks().apply_to_history(harness.exchange.query(GetHistory()))
+    history = harness.exchange.query(GetHistory())
     assert history[-1].rescore_backlog == 2

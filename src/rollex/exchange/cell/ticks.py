@@ -1,7 +1,7 @@
 """The maintenance that a cell does as time passes."""
 
 from rollex.exchange.cell import bans, enrollment_pacing
-from rollex.exchange.cell.batches import seals
+from rollex.exchange.cell.batches import history, seals
 from rollex.exchange.cell.retention import archive, compaction
 from rollex.exchange.cell.scheduling import (
     admission,
@@ -43,6 +43,7 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= timeouts.expire_assignments(state, 2 * limit)
     blocked.release_blocked_workers(state)
     delays.update_delays(state)
+    history.record_backlog_peaks(state)
     offers.update_unassignable_tasks(state)
     deadlines.scan_deadlines_if_due(state)
     if not seals.is_seal_burst(state):

@@ -98,3 +98,6 @@ class BatchState(Struct):
     latest_metrics: dict[str, float] = {}
     signal_gap: SignalGap = field(default_factory=SignalGap)
     score_status_counts_at_signal: dict[str, int] = {}
+    # The most queued rescores and pending audits at any tick since the last point of `history`.
+    max_rescore_backlog: int = 0
+    max_audit_backlog: int = 0
