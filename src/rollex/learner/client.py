@@ -220,7 +220,8 @@ class LearnerClient(LoopOwner):
     async def confirm_weights(self, weights: bytes | Path) -> None:
         """Refuse restored weights unless they are those of version `step`, to within rounding.
 
-        Optional. If they are equal, it saves downloading them for the first delta.
+        Optional. It saves the weaker check of the first new version, which downloads another one,
+        and if the weights are equal, the download for the first delta.
         """
         async with self._abort_when_fenced():
             await self._versions.confirm_weights(await load_weights(self.step, weights))
@@ -594,6 +595,8 @@ class LearnerClient(LoopOwner):
     async def _publish_state(self, state: TrainerState) -> None:
         weights = await load_weights(self.step + 1, state.weights)
         base = None if self.is_replaying else await self._versions.fetch_base_weights(self.step)
+        if base is not None:
+            await self._versions.check_first_version(base, weights, self.settings)
         seal_count = self._batches.seal_count
         # A checkpoint may name files that the other ranks write before their calls.
         await self._wait_for_phase(StepPhase.FINISHED, self.step)

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from rollex.environments.references import SpooledProblems
 from rollex.learner.bases import copy_mapped_weights
 from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, TrainerState
+from rollex.learner.continuity import check_continuity, measure_weights_distance
 from rollex.learner.deferred_checkpoints import (
     DeferredCheckpoint,
     call_checkpoint_function,
     refuse_reused_uri,
     release_checkpoint,
 )
-from rollex.learner.distances import MAX_EXPORT_DISTANCE, is_replay_plausible, measure_distance
+from rollex.learner.distances import MAX_EXPORT_DISTANCE, is_replay_plausible
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
@@ -31,7 +32,6 @@ from rollex.protocol.settings import RunSettings
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_weights
-from rollex.weights.parallel import run_by_size
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +50,8 @@ class VersionChain:
         # differs has been measured.
         self._last_equal_version, self._has_measured_replay = 0, False
         self._is_start_confirmed = False
+        # The checkpoint's version. Unless it is the latest, a replay checks the restored weights.
+        self._restored_version = 0
         self.deferred_checkpoint = DeferredCheckpoint(ledger)
 
     @property
@@ -91,7 +93,7 @@ class VersionChain:
         first_version = resumption.checkpoint.version
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
         self._last_equal_version, self._has_measured_replay = first_version, False
-        self._is_start_confirmed = False
+        self._restored_version, self._is_start_confirmed = first_version, False
 
     async def fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
         if isinstance(checkpoint.location, str):
@@ -111,7 +113,7 @@ class VersionChain:
     async def confirm_weights(self, weights: Weights) -> None:
         if weights.weights_hash != self._weights_hashes[weights.version]:
             published = await self.fetch_base_weights(weights.version)
-            distance = await _measure_distance(published, weights)
+            distance = await measure_weights_distance(published, weights)
             if not distance <= MAX_EXPORT_DISTANCE:
                 raise RefusedError(
                     Reason.CONFLICT,
@@ -121,6 +123,16 @@ class VersionChain:
                 )
             weights = published
         self._held_weights, self._is_start_confirmed = weights, True
+
+    async def check_first_version(
+        self, base: Weights, weights: Weights, settings: RunSettings
+    ) -> None:
+        """Check a new version, if neither a replay nor `confirm_weights` has checked its start."""
+        if self._is_start_confirmed or base.version == settings.unchecked_replay_version:
+            return
+        if 0 < base.version == self._restored_version:
+            manifest = (await fetch_run(self._ledger)).manifest
+            await check_continuity(self._source, manifest, base, weights)
 
     def record_training(self, step: int) -> None:
         """Call before the trainer receives samples of `step`."""
@@ -222,8 +234,10 @@ class VersionChain:
                 raise
             return
         start = await self.fetch_base_weights(self._last_equal_version)
-        error, change = [await _measure_distance(published, each) for each in (weights, start)]
-        replayed_change = await _measure_distance(weights, start, published)
+        error, change = [
+            await measure_weights_distance(published, each) for each in (weights, start)
+        ]
+        replayed_change = await measure_weights_distance(weights, start, published)
         is_confirmed = self._is_start_confirmed
         if not is_replay_plausible(error, change, replayed_change, is_confirmed, is_latest):
             raise RefusedError(
@@ -242,11 +256,6 @@ class VersionChain:
             f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
             f"published as {self._weights_hashes[weights.version].hex()}"
         )
-
-
-async def _measure_distance(reference: Weights, *others: Weights) -> float:
-    measure = partial(measure_distance, reference.buffer, *(each.buffer for each in others))
-    return await run_by_size(len(reference.buffer), measure)
 
 
 async def _write_checkpoint(state: TrainerState) -> TrainerState:

@@ -192,7 +192,6 @@ async def test_replay_from_confirmed_weights_must_change_them(values, is_accepte
     assert await get_versions(harness) == ((8, 8) if is_accepted else (1, 7))
 
 
-@mark_known_issue("without a replay or `confirm_weights`, the client never sees restored weights")
 async def test_own_loop_that_fails_to_restore_its_latest_checkpoint_is_refused():
     harness = await create_harness()
     await publish_values(harness, range(1, 13), b"checkpoint")
@@ -200,6 +199,69 @@ async def test_own_loop_that_fails_to_restore_its_latest_checkpoint_is_refused()
     with contextlib.suppress(RefusedError):
         await publish_values(harness, [1])
     assert await get_versions(harness) == (12, 12)
+
+
+async def publish_random_walk(harness, step_count):
+    """Return the values of each version. Each step has the mean length 0.8."""
+    steps = np.random.default_rng(0).standard_normal((step_count + 1, 20_000))
+    values = (1000 + np.cumsum(steps, axis=0)).astype(np.float32)
+    for value in values[1:]:
+        await publish_array(harness, value)
+        await harness.learner.wait_for_uploads()
+    return values
+
+
+async def publish_array(harness, values):
+    weights = safetensors.numpy.save({"weights": values.astype(np.float32)})
+    await harness.learner.publish_version(TrainerState(weights, b"checkpoint"))
+
+
+@pytest.mark.parametrize(
+    ("restored_version", "step_length", "is_accepted"),
+    [
+        (70, 0, True),
+        (70, 1, True),
+        (70, 8, True),
+        (70, 1000, False),
+        (55, 1, False),
+        (30, 1, False),
+        (0, 1, False),
+        pytest.param(
+            69, 1, False, marks=mark_known_issue("an honest step may also undo the previous one")
+        ),
+    ],
+)
+async def test_first_version_after_a_restart_must_continue_the_latest(
+    restored_version, step_length, is_accepted
+):
+    harness = await create_harness()
+    values = await publish_random_walk(harness, 70)
+    await harness.restart_learner()
+    step = step_length * np.random.default_rng(1).standard_normal(values.shape[1])
+    with contextlib.suppress(RefusedError):
+        await publish_array(harness, values[restored_version] + step)
+    assert await get_versions(harness) == (70 + is_accepted,) * 2
+
+
+async def test_oscillating_trainer_may_undo_its_training_after_a_restart():
+    harness = await create_harness()
+    await publish_values(harness, [100, 101] * 10 + [102], b"checkpoint")
+    await harness.restart_learner()
+    await publish_values(harness, [100])
+    assert await get_versions(harness) == (21, 22)
+
+
+@pytest.mark.parametrize("declaration", ["confirm_weights", "setting", "later_step"])
+async def test_trainer_may_reset_its_weights_deliberately(declaration):
+    version = 12 if declaration == "setting" else None
+    harness = await create_harness(unchecked_replay_version=version)
+    await publish_values(harness, range(1, 13), b"checkpoint")
+    await harness.restart_learner()
+    if declaration == "confirm_weights":
+        await harness.learner.confirm_weights(build_weights(12))
+    values = [13, 1] if declaration == "later_step" else [1]
+    await publish_values(harness, values)
+    assert await get_versions(harness) == (12, 12 + len(values))
 
 
 async def test_confirmed_weights_may_differ_only_by_the_rounding_of_an_export():
