@@ -14,7 +14,7 @@ import msgspec
 from blake3 import blake3
 
 from rollex.protocol.decoding import decode_message
-from rollex.protocol.errors import CorruptDataError, RefusedError
+from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
 from rollex.protocol.limits import Natural
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, decode_problems
@@ -79,7 +79,8 @@ class DirectoryDisk:
         self._has_write_failed = False
 
     def load_trust_state(self, operator_key: bytes) -> TrustState | None:
-        return _read_record(self._get_trust_path(operator_key), _trust_decoder)
+        remedy = "delete it and its copy, and join with the operator's newest invite"
+        return _read_mirrored_record(self._get_trust_path(operator_key), _trust_decoder, remedy)
 
     def save_trust_state(self, operator_key: bytes, state: TrustState) -> None:
         self._unwritten_trust_states[operator_key] = state
@@ -97,7 +98,9 @@ class DirectoryDisk:
                 path.unlink()
             elif match and (submission := _read_record(path, _submission_decoder)):
                 submissions[submission.sample_id] = submission
-        if (version := _read_record(self._get_version_path(), _version_decoder)) is None:
+        remedy = "delete it and its copy, after which the worker may use an older version again"
+        version = _read_mirrored_record(self._get_version_path(), _version_decoder, remedy)
+        if version is None:
             self._create_version_file()
         return version or 0, [submissions[sample_id] for sample_id in sorted(submissions)]
 
@@ -107,7 +110,7 @@ class DirectoryDisk:
             try:
                 # Its owner may have deleted it.
                 self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-                await asyncio.to_thread(update_small_file, path, data)
+                await asyncio.to_thread(_write_mirrored_record, path, data)
                 return
             except OSError as error:
                 if not attempt_index:
@@ -159,7 +162,7 @@ class DirectoryDisk:
         """Take its space before the weights do. On a full disk, take that of an earlier run."""
         with self._tolerate_write_error():
             try:
-                update_small_file(self._get_version_path(), encode_record(0))
+                _write_mirrored_record(self._get_version_path(), encode_record(0))
             except OSError:
                 for path in itertools.islice(self._directory.glob("rollex-*.version"), 1):
                     update_small_file(path, encode_record(0))
@@ -196,7 +199,7 @@ class DirectoryDisk:
     def _write_trust_states(self) -> None:
         for operator_key, state in list(self._unwritten_trust_states.items()):
             with self._tolerate_write_error():
-                update_small_file(self._get_trust_path(operator_key), encode_record(state))
+                _write_mirrored_record(self._get_trust_path(operator_key), encode_record(state))
                 del self._unwritten_trust_states[operator_key]
 
     async def _sync_submissions(self) -> None:
@@ -264,3 +267,44 @@ def _read_record(path: Path, decoder: "msgspec.msgpack.Decoder[T]") -> T | None:
         logger.warning("discarding %s: %s", path, error)
         path.unlink()
         return None
+
+
+def _get_copy_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.copy")
+
+
+def _write_mirrored_record(path: Path, data: bytes) -> None:
+    """The copy is current or absent, so a disk without space for it stops nothing."""
+    update_small_file(path, data)
+    try:
+        update_small_file(_get_copy_path(path), data)
+    except OSError:
+        _get_copy_path(path).unlink(missing_ok=True)
+
+
+def _read_mirrored_record(
+    path: Path, decoder: "msgspec.msgpack.Decoder[T]", remedy: str
+) -> T | None:
+    """Read a record that is no cache, and repair either file. Return None only if both are absent.
+
+    A default in its place would accept a retired key, or an older version, again.
+    """
+    records, errors = [], []
+    for each in (path, _get_copy_path(path)):
+        try:
+            data = each.read_bytes()
+            records.append((data, decode_record(decoder, data)))
+        except FileNotFoundError:
+            continue
+        except (OSError, CorruptDataError) as error:
+            errors.append(f"cannot use {each} ({error})")
+    if not records:
+        if errors:
+            raise RollexError(f"{errors[0]}; if that persists, {remedy}")
+        return None
+    if errors:
+        logger.warning("%s; restoring it from the other copy", errors[0])
+    if records != [records[0]] * 2:
+        with contextlib.suppress(OSError):
+            _write_mirrored_record(path, records[0][0])
+    return records[0][1]

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from rollex.protocol.errors import RollexError
 from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.worker import files
 from rollex.worker.control import request_pause
@@ -136,6 +137,62 @@ async def test_version_is_saved_after_the_directory_was_deleted(disk, tmp_path):
     shutil.rmtree(tmp_path)
     await asyncio.wait_for(disk.save_highest_version(3), WAIT_TIMEOUT_S)
     assert DirectoryDisk(tmp_path).open_run(RUN_ID) == (3, [])
+
+
+def damage_files(paths, fault, patch):
+    def read_bytes(path):
+        if path in paths:
+            raise OSError(errno.EIO, "Input/output error")
+        return original(path)
+
+    assert paths
+    original = Path.read_bytes
+    if fault == "read_error":
+        patch.setattr(Path, "read_bytes", read_bytes)
+    else:
+        for path in paths:
+            path.write_bytes(b"" if fault == "empty" else path.read_bytes()[:-1] + b"\xff")
+
+
+async def save_state(disk):
+    await disk.save_highest_version(7)
+    disk.save_trust_state(b"key", TrustState((), {b"key": 2}))
+
+
+def load_state(directory):
+    disk = DirectoryDisk(directory)
+    return disk.load_trust_state(b"key").min_generations[b"key"], disk.open_run(RUN_ID)[0]
+
+
+@pytest.mark.parametrize("fault", ["read_error", "empty", "flipped"])
+@pytest.mark.parametrize("suffix", ["version", "trust"])
+async def test_state_survives_the_damage_of_each_file_in_turn(
+    disk, tmp_path, monkeypatch, fault, suffix
+):
+    await save_state(disk)
+    for pattern in (f"*.{suffix}", f"*.{suffix}.copy", f"*.{suffix}"):
+        with monkeypatch.context() as patch:
+            damage_files(list(tmp_path.glob(pattern)), fault, patch)
+            assert load_state(tmp_path) == (2, 7)
+
+
+@pytest.mark.parametrize("fault", ["read_error", "empty", "flipped"])
+@pytest.mark.parametrize("suffix", ["version", "trust"])
+@pytest.mark.parametrize("has_copy", [False, True])
+async def test_state_without_a_usable_file_is_neither_reset_nor_overwritten(
+    disk, tmp_path, monkeypatch, fault, suffix, has_copy
+):
+    await save_state(disk)
+    if not has_copy:
+        next(tmp_path.glob(f"*.{suffix}.copy")).unlink()
+    paths = list(tmp_path.glob(f"*.{suffix}*"))
+    with monkeypatch.context() as patch:
+        damage_files(paths, fault, patch)
+        for _ in range(2):
+            with pytest.raises(RollexError, match=f"cannot use .*{suffix}"):
+                load_state(tmp_path)
+    if fault == "read_error":
+        assert load_state(tmp_path) == (2, 7)
 
 
 def test_downloads_are_counted_on_a_full_disk(tmp_path, monkeypatch):
