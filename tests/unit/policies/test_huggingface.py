@@ -24,7 +24,6 @@ from rollex.protocol.prompts import encode_conversation
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
-from tests.support.known_issues import mark_known_issue
 from tests.support.stepwise import check_stepwise_policy
 
 huggingface = pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
@@ -123,7 +122,7 @@ def test_generations_match_in_any_batch_and_only_on_their_weights(tmp_path, mode
 
 
 @pytest.mark.parametrize("model_type", ARCHITECTURES)
-def test_long_sample_is_compared_in_parts(tmp_path, model_type, monkeypatch, request):
+def test_long_sample_is_compared_in_parts(tmp_path, model_type, monkeypatch):
     policy = create_policy(tmp_path, model_type=model_type, **ARCHITECTURES[model_type])
     weights, step_counts = create_weights(policy, 0), []
     generations = policy.generate_tokens(weights, REQUESTS)
@@ -144,8 +143,6 @@ def test_long_sample_is_compared_in_parts(tmp_path, model_type, monkeypatch, req
     assert (
         policy.verify_tokens(weights, REQUESTS, generations)[index].agreement is Agreement.MISMATCH
     )
-    if not policy.network.can_pad:
-        request.applymarker(mark_known_issue("this architecture's audit keeps every step's logits"))
     assert max_step_count == 3
 
 
@@ -351,7 +348,6 @@ def test_stop_string_over_two_tokens_ends_a_sample_and_ignoring_it_is_no_ban(tmp
     ]
 
 
-@mark_known_issue("the batch is 12 at any speed, so on a slow machine all of it can age out")
 def test_long_prompts_lower_the_batch(tmp_path, monkeypatch):
     """A forward pass takes 1 ms for each token."""
 
@@ -369,3 +365,41 @@ def test_long_prompts_lower_the_batch(tmp_path, monkeypatch):
         decoder.decode_step()
     capacity = decoder.estimate_capacity() if isinstance(decoder, BoundedDecoder) else None
     assert (capacity or policy.batch_size) < policy.batch_size
+
+
+@pytest.mark.parametrize("model_type", ["llama", "llama4"])
+def test_step_starts_only_some_of_many_prompts(tmp_path, model_type, monkeypatch):
+    policy = create_policy(tmp_path, model_type=model_type, **ARCHITECTURES[model_type])
+    weights = create_weights(policy, 0)
+    expected = policy.generate_tokens(weights, REQUESTS)
+    monkeypatch.setattr(huggingface.decoder, "_MAX_PREFILL_TOKEN_COUNT", 1)
+    decoder = policy.create_decoder()
+    decoder.load_weights(weights)
+    for index, request in enumerate(REQUESTS):
+        decoder.add_sequence(index, request)
+    ended = decoder.decode_step()
+    started = [index for index in range(24) if index in ended or decoder.count_tokens(index)]
+    assert started == ([0] if policy.network.can_pad else [0, 7, 14, 21])
+    generations = policy.generate_tokens(weights, REQUESTS)
+    assert [each.token_ids.tolist() for each in generations] == [
+        each.token_ids.tolist() for each in expected
+    ]
+    check_stepwise_policy(policy, [create_weights(policy, seed) for seed in range(3)], REQUESTS)
+
+
+@pytest.mark.parametrize("model_type", ARCHITECTURES)
+def test_audit_without_padding_takes_one_pass_for_each_part(tmp_path, model_type, monkeypatch):
+    monkeypatch.setattr(huggingface.network, "PADDED_MODEL_TYPES", ())
+    monkeypatch.setattr(huggingface.replay, "MAX_COMPARED_STEPS", 4)
+    cap = {"final_logit_softcapping": 1.0} if model_type == "gemma2" else {}
+    policy = create_policy(tmp_path, model_type=model_type, **ARCHITECTURES[model_type] | cap)
+    weights, step_counts = create_weights(policy, 0), []
+    pairs = zip(REQUESTS, policy.generate_tokens(weights, REQUESTS), strict=True)
+    request, generation = next(pair for pair in pairs if len(pair[1].token_ids) == 16)
+    policy.network.model.register_forward_hook(
+        lambda _model, _inputs, output: step_counts.append(output.logits.shape[1])
+    )
+    assert policy.verify_tokens(weights, [request], [generation])[0].agreement is Agreement.MATCH
+    assert step_counts == [4] * 4
+    generation.log_probabilities[-1] -= 1
+    assert policy.verify_tokens(weights, [request], [generation])[0].agreement is Agreement.MISMATCH

@@ -1,8 +1,10 @@
 """Continuous batching: a prompt is processed by itself, and its rows then join the others."""
 
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from statistics import fmean
 
 import numpy as np
 import torch
@@ -15,6 +17,10 @@ from rollex.policies.tolerant import Logits, choose_token
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.seeds import ALL_POSITIONS, PositionSeeds
+
+# A step starts no further prompt after this many tokens. A slow machine could otherwise lose all
+# of its leases during one step, and so never report its capacity.
+_MAX_PREFILL_TOKEN_COUNT = 1024
 
 
 @dataclass(eq=False)
@@ -92,6 +98,17 @@ class HuggingFaceDecoder:
     def count_tokens(self, sequence_id: int) -> int:
         return len(self._sequences[sequence_id].token_ids)
 
+    def list_waiting_ids(self) -> list[int]:
+        return []
+
+    def estimate_capacity(self) -> int | None:
+        if not (sequences := self._sequences.values()):
+            return None
+        return self._network.times.estimate_prompt_limit(
+            fmean(len(each.prompt_ids) for each in sequences),
+            fmean(each.max_length for each in sequences),
+        )
+
     def decode_step(self) -> dict[int, Generation]:
         self._network.load_weights(self._weights)
         with torch.inference_mode():
@@ -100,9 +117,9 @@ class HuggingFaceDecoder:
             for batch in filter(self._drop_ended_rows, batches):
                 self._separate_suspended_rows(batch)
             for batch in self._batches:
-                self._extend_sequences(
-                    batch, [sequence.token_ids[-1:] for sequence in batch.sequences]
-                )
+                inputs = [sequence.token_ids[-1:] for sequence in batch.sequences]
+                # This includes the time of the rows, which falls as the capacity does.
+                self._network.times.record_small_step(self._extend_sequences(batch, inputs))
             self._start_sequences()
         ended = [
             sequence
@@ -111,6 +128,7 @@ class HuggingFaceDecoder:
             and (self._is_stopped(sequence) or len(sequence.token_ids) == sequence.max_length)
         ]
         generations = {sequence.sequence_id: self._finish_sequence(sequence) for sequence in ended}
+        self._network.times.record_tokens(0, len(generations))
         if not self._sequences:
             self._batches, self._suspended_batches = [], []
         return generations
@@ -146,18 +164,28 @@ class HuggingFaceDecoder:
 
     def _start_sequences(self) -> None:
         by_prompt_length: dict[int, list[_Sequence]] = {}
+        config, can_pad, token_count = self._network.model.config, self._network.can_pad, 0
         for sequence in self._sequences.values():
-            if not (sequence.token_ids or sequence.is_suspended):
-                by_prompt_length.setdefault(len(sequence.prompt_ids), []).append(sequence)
-        config, can_pad = self._network.model.config, self._network.can_pad
-        for sequences in by_prompt_length.values():
+            length = len(sequence.prompt_ids)
+            # Without padding, only sequences that start together can share their later passes.
+            must_join = not can_pad and length in by_prompt_length
+            has_room = token_count < _MAX_PREFILL_TOKEN_COUNT or must_join
+            if has_room and not (sequence.token_ids or sequence.is_suspended):
+                by_prompt_length.setdefault(length, []).append(sequence)
+                token_count += length
+        for length, sequences in by_prompt_length.items():
             batch = _Batch(sequences, BatchCache(config, len(sequences), can_pad=can_pad))
-            self._extend_sequences(batch, [sequence.prompt_ids for sequence in sequences])
+            duration_s = self._extend_sequences(batch, [each.prompt_ids for each in sequences])
+            self._network.times.record_prefill_step(length * len(sequences), duration_s)
             self._add_batch(batch)
 
-    def _extend_sequences(self, batch: _Batch, inputs: list[list[int]]) -> None:
+    def _extend_sequences(self, batch: _Batch, inputs: list[list[int]]) -> float:
+        """Return the duration in seconds."""
+        started_at = time.perf_counter()
         logits = batch.cache.compute_logits(self._network.model, inputs)[:, 0]
         list(self._executor.map(_Sequence.append_token, batch.sequences, logits))
+        self._network.times.record_tokens(len(inputs), 0)
+        return time.perf_counter() - started_at
 
     def _finish_sequence(self, sequence: _Sequence) -> Generation:
         del self._sequences[sequence.sequence_id]

@@ -13,6 +13,7 @@ import torch
 from transformers.initialization import no_init_weights
 
 from rollex.policies.huggingface.model_files import ModelFiles
+from rollex.policies.pacing import StepTimes
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
 from rollex.weights.format.tensors import list_tensors
@@ -37,6 +38,7 @@ class Network:
             self.model = files.create_model().requires_grad_(False)
         self.model.tie_weights()
         self.can_pad = files.text_config.model_type in PADDED_MODEL_TYPES
+        self.times = StepTimes()
         self._state = list_state(self.model)
         self._shapes = {name: tuple(tensor.shape) for name, tensor in self._state.items()}
         shared_ids = _convert_on_use(self.model) if self.can_pad else set()

@@ -58,13 +58,40 @@ class HuggingFaceReplay:
         token_ids = self._reported.token_ids[: start + token_count - 1].tolist()
         steps = [self._prompt_ids, *([token_id] for token_id in token_ids)][start:]
         if not self._network.can_pad and token_count == len(self._reported.token_ids):
-            comparison = self._compare_steps(weights, steps, is_one_pass=True)
+            comparison = self._compare_whole_pass(weights, steps)
             if comparison.agreement is Agreement.MATCH:
                 return comparison
             self._cache, self._errors = self._create_cache(), np.empty(0)
         for offset in range(0, token_count, MAX_COMPARED_STEPS):
             part = steps[offset : offset + MAX_COMPARED_STEPS]
             comparison = self._compare_steps(weights, part, is_one_pass=self._network.can_pad)
+        return comparison
+
+    def _compare_whole_pass(self, weights: Weights, steps: list[list[int]]) -> Comparison:
+        """Run the layers once over all `steps`, and the output layer on a part at a time.
+
+        The model may scale or cap that layer's result, so each further part takes the place of
+        its input in a pass over one token.
+        """
+        inputs = [token_id for step in steps for token_id in step]
+        parts: list[torch.Tensor] = []
+
+        def select_part(_module: object, arguments: tuple[torch.Tensor, ...]) -> object:
+            if not self._errors.size:
+                parts[:] = arguments[0][:, -len(steps) :].split(MAX_COMPARED_STEPS, dim=1)
+            return (parts.pop(0), *arguments[1:])
+
+        with self._network.use_weights(weights) as model:
+            head = model.get_output_embeddings() or torch.nn.Identity()
+            with head.register_forward_pre_hook(select_part):
+                logits = self._cache.compute_logits(model, [inputs], len(steps))[0]
+                comparison = self._compare_logits(logits)
+                while parts:
+                    step_count = parts[0].shape[1]
+                    logits = self._create_cache().compute_logits(model, [inputs[:1]], step_count)[0]
+                    comparison = self._compare_logits(logits)
+        if len(self._errors) != len(steps):
+            return Comparison(Agreement.DOUBTFUL, "the output layer's input has no step axis")
         return comparison
 
     def _compare_steps(

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from rollex.policies.int8.architecture import Architecture
 from rollex.policies.int8.backend import PAGE_SIZE, Backend, Chunk, Draws, create_step
 from rollex.policies.int8.device import Device
-from rollex.policies.int8.pacing import StepTimes
 from rollex.policies.int8.sampling import compute_log_probabilities, create_draws
+from rollex.policies.pacing import StepTimes
 from rollex.protocol.errors import HardwareFaultError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import SamplingParameters

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from rollex.policies.int8 import Int8Policy, selection
 from rollex.policies.int8.backend import count_page_bytes
 from rollex.policies.int8.device import Device
-from rollex.policies.int8.pacing import StepTimes
 from rollex.policies.int8.probe import create_seeded_weights
 from rollex.policies.int8.reference import ReferenceBackend
 from rollex.policies.interface import Agreement, EngineOptions, GenerationRequest
+from rollex.policies.pacing import StepTimes
 from rollex.protocol.devices import DeviceKind
 from rollex.protocol.errors import ConfigError, HardwareFaultError, RefusedError
 from rollex.protocol.manifests import Weights

@@ -31,7 +31,7 @@ class StepTimes:
 
     @property
     def fixed_time_s(self) -> float:
-        return statistics.median_low(self._fixed_times_s)
+        return statistics.median_low(self._fixed_times_s or [0.0])
 
     def record_small_step(self, duration_s: float) -> None:
         self._fixed_times_s.append(duration_s)
