@@ -8,8 +8,8 @@
 
 **Fix.** The rule that a batch stops growing once its rows take eight times the fixed time now also counts the prompts' rows, with their measured time and the mean length of the completions. That limit can be 1.
 
-**Cost.** At most an eighth of the throughput. The first batch is taken before any measurement, and can still age out. `huggingface` keeps its fixed batch of 12.
+`huggingface` follows the same rule, with the time of a whole decoding step as the fixed time. One of its steps starts no further prompt after 1,024 tokens: a step over all 12 could outlast every lease, and then reported nothing.
 
-**Tests.** `test_long_prompts_lower_the_batch` in tests/unit/policies/int8/test_policy.py.
+**Cost.** At most an eighth of the throughput. The first batch is taken before any measurement, and can still age out.
 
-**Still open** for `huggingface`, whose decoder measures no times. The test of the same name in tests/unit/policies/test_huggingface.py is expected to fail.
+**Tests.** `test_long_prompts_lower_the_batch` in tests/unit/policies/int8/test_policy.py and in tests/unit/policies/test_huggingface.py; `test_step_starts_only_some_of_many_prompts`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only wrong bytes and a missing file counted as damage. Deltas were read through a mapping, where the error is a SIGBUS.
 
-**Fix.** A read error is damage, unless it is about permissions or resources (`detect_unreadable_file`). A damaged weight file is deleted and downloaded again. The worker's other files are skipped but kept, since one may be an unsent sample.
+**Fix.** A read error is damage, unless it is about permissions or resources (`detect_unreadable_file`). A damaged weight file is deleted and downloaded again. The worker's other files are skipped but kept, since one may be an unsent sample. Its version and trust [have a second copy](bug-465-unreadable-file-resets-worker.md).
 
 **Cost.** A restart reads each saved delta once before it maps it.
 

@@ -20,6 +20,25 @@ Other dropout masks gave 0.13 with a tiny LoRA model. No GPU was measured. That 
 
 One step there changed the weights by 2.3e-6 of their magnitude. `confirm_weights` allows 2.4e-7, four roundings of float32.
 
+## A restart that replays nothing
+
+The client sees only the next version. Its length alone cannot decide, since a raised learning rate also gives a long step. Its direction can. Distances are sums over elements, so three of them give
+the share of the last 16 steps' change that the new step retraces. For symmetric steps, an independent one retraces under half at any length, and a return to any earlier version at least half.
+An optimizer that oscillates also retraces half, so the step must be long too.
+
+distilgpt2, Adam at 1e-6, four sequences of 16 random tokens with random advantages, dithered bfloat16 exports, one run. Each cell has the retraced share, and the length over that of the window's longest step:
+
+| The restarted trainer | At version 4 | 8 | 16 | 48 |
+|---|---|---|---|---|
+| Honest | 0.03, 0.4 | 0.02, 0.3 | 0.02, 0.3 | 0.01, 0.9 |
+| Without Adam's moments | 0.22, 1.0 | 0.15, 1.0 | 0.11, 1.0 | 0.17, 4.1 |
+| With 100 times the rate | 0.19, 42 | 0.21, 31 | 0.24, 27 | 0.15, 89 |
+| With the initial model | 0.78, 2.2 | **0.85, 3.1** | **0.89, 4.2** | **0.72, 29** |
+| With the checkpoint of 16 steps earlier | | | | **0.94, 11** |
+| Of 8 steps earlier | | | | 0.43, 5.7 |
+
+The limits are 0.45 and 2.5, which refuse the bold cells.
+
 ## A deferred checkpoint of live state
 
 The client cannot see whether a function reads a copy.
@@ -34,7 +53,7 @@ The client cannot see whether a function reads a copy.
 A held checkpoint keeps its [marker](bug-313-copied-marker-deletes-checkpoints.md), so a kill meanwhile leaks no file.
 The trainer with that mistake then has no usable checkpoint; its published weights remain.
 
-**Still unchecked** in a loop that omits `confirm_weights`: a wrong restore of the latest version's checkpoint, and a function of live state whose commit the trainer forces after its update, with `wait_for_checkpoint`, a normal end of the block, or a version without a checkpoint while `is_checkpoint_due()`.
+**Still unchecked** in a loop that omits `confirm_weights`: a small error in the restore of the latest version's checkpoint, and a function of live state whose commit the trainer forces after its update, with `wait_for_checkpoint`, a normal end of the block, or a version without a checkpoint while `is_checkpoint_due()`.
 
 ## A reused URI
 

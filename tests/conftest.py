@@ -6,6 +6,7 @@ import sys
 import pytest
 from hypothesis import HealthCheck, settings
 
+from rollex.learner.uncommitted import uncommitted_paths
 from rollex.subprocesses import count_usable_cores
 
 # Both checks measure wall time. They fail on a busy machine, and in a fresh clone, where
@@ -21,6 +22,13 @@ os.environ["ROLLEX_DEDICATED"] = "1"
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 SLOWEST_TEST_PREFIXES = ("tests/simulation/", "tests/unit/forgery/")
+
+
+@pytest.fixture(autouse=True)
+def forget_learner_sessions():
+    """A test may leave its learner open, which would add records to later tests' checkpoints."""
+    uncommitted_paths.sessions.clear()
+    uncommitted_paths.unclaimed_uris.clear()
 
 
 def pytest_collection_modifyitems(items):

@@ -17,6 +17,7 @@ from typing import BinaryIO, TypeVar
 from blake3 import blake3
 
 from rollex.learner.batches import ExternalCheckpoint
+from rollex.learner.uncommitted import delete_record, sync_path, uncommitted_paths
 from rollex.protocol.errors import ConfigError, CorruptDataError
 
 # Has the digest of each other file in a directory checkpoint. Its own digest is the checkpoint's.
@@ -35,6 +36,7 @@ class WritingMarker:
 
     def __init__(self, checkpoint_path: Path) -> None:
         self.path = Path(f"{checkpoint_path}{_WRITING_SUFFIX}")
+        self._checkpoint_path = checkpoint_path
         self._lock: BinaryIO | None = None
 
     def create_files(self) -> None:
@@ -42,15 +44,16 @@ class WritingMarker:
         self._lock = (self.path / _LOCK_NAME).open("xb")
         _try_lock(self._lock)
         (self.path / _IDENTITY_NAME).write_bytes(_identify_file(self._lock))
-        _sync_path(self.path / _IDENTITY_NAME)
+        sync_path(self.path / _IDENTITY_NAME)
 
     def remove_files(self) -> None:
         """Raise `OSError` if another process has taken the marker, and may have deleted files."""
+        uncommitted_paths.record_path(self._checkpoint_path)
         (self.path / _IDENTITY_NAME).unlink()
-        _sync_path(self.path)
+        sync_path(self.path)
         self.release_lock()
         shutil.rmtree(self.path, ignore_errors=True)
-        _sync_path(self.path.parent)
+        sync_path(self.path.parent)
 
     def release_lock(self) -> None:
         if self._lock is not None:
@@ -123,12 +126,12 @@ def finish_checkpoint(path: Path | str) -> ExternalCheckpoint:
             raise ConfigError(f"the checkpoint directory {path} has no files")
         hashed_path.write_text(json.dumps(digests, indent=1), encoding="utf-8")
         for member in (*members, hashed_path):
-            _sync_path(member)
-    _sync_path(path)
+            sync_path(member)
+    sync_path(path)
     # Any ancestor may be new. One that is not readable or is on another file system is not.
     for ancestor in path.parents:
         if ancestor.stat().st_dev == path.stat().st_dev and os.access(ancestor, os.R_OK):
-            _sync_path(ancestor)
+            sync_path(ancestor)
     return ExternalCheckpoint(str(path), _hash_file(hashed_path))
 
 
@@ -159,6 +162,7 @@ def delete_checkpoints(uris: Iterable[str]) -> None:
                     _delete_path(member)
                 shutil.rmtree(path)
         _delete_marker(path)
+        delete_record(path)
 
 
 def _delete_abandoned_paths(parent: Path) -> None:
@@ -176,6 +180,7 @@ def _delete_abandoned_paths(parent: Path) -> None:
     for marker_path in parent.glob(f"*{_ABANDONED_SUFFIX}"):
         with contextlib.suppress(OSError):
             _delete_path(marker_path.with_suffix(""))
+            delete_record(marker_path.with_suffix(""))
             _delete_path(marker_path)
 
 
@@ -223,11 +228,3 @@ def _hash_file(path: Path) -> bytes:
         while chunk := file.read(_CHUNK_BYTES):
             hasher.update(chunk)
     return hasher.digest()
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

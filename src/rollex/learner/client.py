@@ -13,6 +13,7 @@ since the checkpoint, and `publish_version` checks each recomputed version inste
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import secrets
@@ -41,7 +42,7 @@ from rollex.learner.batches import (
 )
 from rollex.learner.cells import MultiCellSupply
 from rollex.learner.claims import POLL_S, ClaimBuffer
-from rollex.learner.deferred_checkpoints import release_when_fenced
+from rollex.learner.deferred_checkpoints import claim_checkpoint, release_when_fenced
 from rollex.learner.error_reports import report_error
 from rollex.learner.fencing import abort_when_fenced
 from rollex.learner.group_comparison import GroupComparison
@@ -55,6 +56,7 @@ from rollex.learner.steps import StepOptions, StepPlanner
 from rollex.learner.supply import SampleSupply, SingleCellSupply, WithdrawnBatch
 from rollex.learner.task_changes import TaskCalls, build_task_change, submit_problem_set
 from rollex.learner.threads import LoopOwner, iterate_on_own_loop, run_on_own_loop
+from rollex.learner.uncommitted import Origin, uncommitted_paths
 from rollex.learner.versions import VersionChain
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
@@ -195,10 +197,12 @@ class LearnerClient(LoopOwner):
         self.epoch = resumption.epoch
         self._task_calls = TaskCalls(self._ledger, self.epoch, checkpoint.version)
         self._seal_counts = dict(enumerate(resumption.seal_counts, checkpoint.version))
-        self._versions.resume_session(resumption)
+        self._versions.resume_session(resumption, view.run.description.run_id)
         self._publisher.record_open_session()
         self._supply = self._create_supply()
         self._begin_step(checkpoint.version)
+        if self._rank.index == 0:
+            uncommitted_paths.sessions.append(self._get_origin)
         self._buffer = ClaimBuffer(self._supply, self.epoch, self._rank.index)
         self._seal_queue = SealQueue(self._supply, self._buffer)
         self._wait_for_phase = partial(wait_for_phase, self._ledger, self._rank, self.epoch)
@@ -354,6 +358,7 @@ class LearnerClient(LoopOwner):
         if self._rank.index == 0:
             if state is None:
                 raise TypeError("state is None, but rank 0 must pass a TrainerState")
+            await claim_checkpoint(state.checkpoint)
             release = release_when_fenced(self._ledger, state.checkpoint)
             async with release, self._abort_when_fenced():
                 await self._publish_state(state)
@@ -478,6 +483,14 @@ class LearnerClient(LoopOwner):
             self._buffer.close()
             self._supply.close()
         await self._versions.close()
+        if self._get_origin in uncommitted_paths.sessions:
+            uncommitted_paths.sessions.remove(self._get_origin)
+            # A path that was never passed to `publish_version` has another purpose.
+            with contextlib.suppress(OSError):
+                await claim_checkpoint(None)
+
+    def _get_origin(self) -> Origin:
+        return Origin(self._versions.run_id, self.epoch, self.step + 1)
 
     def _get_buffer(self) -> ClaimBuffer:
         if self._buffer is None:

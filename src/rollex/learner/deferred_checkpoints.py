@@ -8,6 +8,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from rollex.learner.batches import CheckpointContent, ExternalCheckpoint, check_checkpoint_type
 from rollex.learner.checkpoints import WritingMarker, call_keeping_marker
 from rollex.learner.ranks import fetch_run
+from rollex.learner.uncommitted import (
+    Origin,
+    delete_record,
+    list_superseded_uris,
+    uncommitted_paths,
+)
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import ReleaseCheckpoint
 from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
@@ -32,6 +38,29 @@ async def release_checkpoint(ledger: LedgerClient, checkpoint: object) -> None:
             await ledger.submit(ReleaseCheckpoint(checkpoint.uri), timeout_s=_EXIT_TIMEOUT_S)
         except RollexError as error:
             logger.warning("checkpoint %s may never be released: %s", checkpoint.uri, error)
+        else:
+            delete_record(checkpoint.uri)
+
+
+async def claim_checkpoint(checkpoint: object) -> None:
+    """Keep the record of `checkpoint` until its commit, and delete those of other new paths."""
+    if isinstance(checkpoint, ExternalCheckpoint):
+        uncommitted_paths.unclaimed_uris.discard(checkpoint.uri)
+    if uncommitted_paths.unclaimed_uris:
+        await asyncio.to_thread(uncommitted_paths.delete_unclaimed_records)
+
+
+@contextlib.asynccontextmanager
+async def release_superseded(
+    ledger: LedgerClient, checkpoint: object, origin: Origin
+) -> AsyncIterator[None]:
+    """After the block has committed `checkpoint`, release what earlier sessions did not commit."""
+    await claim_checkpoint(checkpoint)
+    yield
+    if isinstance(checkpoint, ExternalCheckpoint):
+        delete_record(checkpoint.uri)
+        for uri in await asyncio.to_thread(list_superseded_uris, checkpoint.uri, origin):
+            await release_checkpoint(ledger, ExternalCheckpoint(uri, bytes(32)))
 
 
 @contextlib.asynccontextmanager

@@ -16,10 +16,12 @@ from rollex.learner.deferred_checkpoints import (
     call_checkpoint_function,
     refuse_reused_uri,
     release_checkpoint,
+    release_superseded,
 )
 from rollex.learner.distances import MAX_EXPORT_DISTANCE, is_replay_plausible
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
+from rollex.learner.uncommitted import Origin
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.plugins import check_option_types
 from rollex.protocol.cells import CELL_TIMEOUT_MS
@@ -41,6 +43,7 @@ class VersionChain:
         self._ledger = ledger
         self._source = source
         self._publisher = publisher
+        self.run_id = b""
         # The versions that the session resumed with, or else the one that it published last.
         self._weights_hashes: dict[int, bytes] = {}
         # The base of the next delta, unless a new session has gone back to another version.
@@ -88,7 +91,8 @@ class VersionChain:
     async def _fetch_start(self) -> RestartPoint | None:
         return (await self._ledger.query(ListRestartPoints())).start
 
-    def resume_session(self, resumption: Resumption) -> None:
+    def resume_session(self, resumption: Resumption, run_id: bytes) -> None:
+        self.run_id = run_id
         self._last_inexact_version = resumption.last_inexact_version
         first_version = resumption.checkpoint.version
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
@@ -188,7 +192,9 @@ class VersionChain:
         weights: Weights,
         state: TrainerState,
     ) -> None:
-        async with refuse_reused_uri(self._ledger, state.checkpoint):
+        origin = Origin(self.run_id, epoch, weights.version)
+        release = release_superseded(self._ledger, state.checkpoint, origin)
+        async with refuse_reused_uri(self._ledger, state.checkpoint), release:
             await self._publisher.publish_version(epoch, seal_count, wait_ms, base, weights, state)
             self._weights_hashes = {weights.version: weights.weights_hash}
             self._held_weights = weights
@@ -209,7 +215,9 @@ class VersionChain:
     async def _add_checkpoint(
         self, epoch: int, weights: Weights, content: CheckpointContent
     ) -> None:
-        async with refuse_reused_uri(self._ledger, content):
+        origin = Origin(self.run_id, epoch, weights.version)
+        release = release_superseded(self._ledger, content, origin)
+        async with refuse_reused_uri(self._ledger, content), release:
             await self._publisher.add_checkpoint(epoch, weights, content)
 
     async def _check_replay_error(self, weights: Weights) -> None:

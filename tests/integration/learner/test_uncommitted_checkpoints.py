@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import shutil
 import subprocess
 import sys
 import threading
+from functools import partial
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from rollex import (
@@ -16,8 +19,9 @@ from rollex import (
     delete_checkpoints,
     finish_checkpoint,
 )
+from rollex.learner.uncommitted import uncommitted_paths
+from tests.integration.learner.test_deferred_checkpoints import create_harness
 from tests.support.cluster import build_trainer_state, run_rollex, train_steps
-from tests.support.known_issues import mark_known_issue
 
 KILLED_TRAINER = """
 import os, sys, rollex
@@ -64,7 +68,6 @@ async def run_successor(config_path, directory):
         return set(map(str, directory.iterdir())) - await client.list_needed_checkpoints()
 
 
-@mark_known_issue("no ledger knows the checkpoint, so none releases it")
 async def test_successor_deletes_the_checkpoint_of_a_killed_trainer(cluster, tmp_path):
     directory = tmp_path.resolve() / "checkpoints"
     await train_steps(cluster.config_path, 0)
@@ -99,3 +102,71 @@ async def test_successor_deletes_the_pending_checkpoint_of_an_ended_run(cluster,
             finally:
                 has_run_ended.set()
     assert not await run_successor(cluster.config_path, directory)
+
+
+def forget_process_state():
+    """As a kill does."""
+    uncommitted_paths.sessions.clear()
+    uncommitted_paths.unclaimed_uris.clear()
+
+
+async def publish_checkpoint(harness, checkpoint):
+    learner = harness.learner
+    state = replace(build_trainer_state(learner.step + 1), checkpoint=checkpoint)
+    await learner.publish_version(state)
+    await learner.wait_for_checkpoint()
+    return await learner.list_released_checkpoints()
+
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+@pytest.mark.parametrize("is_committed", [False, True])
+async def test_checkpoint_of_an_interrupted_commit_is_released_once_it_is_not_needed(
+    tmp_path, monkeypatch, is_deferred, is_committed
+):
+    async def submit_and_fail(build_command):
+        command_count = len(command_calls)
+        command_calls.append(build_command)
+        if is_committed or command_count < is_deferred:
+            await submit(build_command)
+        if command_count == is_deferred:
+            raise InterruptedError
+
+    harness, command_calls = await create_harness(), []
+    submit = harness.learner._publisher._submit_with_uploads
+    monkeypatch.setattr(harness.learner._publisher, "_submit_with_uploads", submit_and_fail)
+    function = partial(save_checkpoint, tmp_path)
+    with pytest.raises(InterruptedError):
+        await publish_checkpoint(harness, function if is_deferred else function())
+    forget_process_state()
+    [uri] = [str(path) for path in tmp_path.iterdir() if not path.suffix]
+
+    await harness.restart_learner()
+    assert not await publish_checkpoint(harness, None)
+    released = await publish_checkpoint(harness, checkpoint := function())
+    assert released == {uri}
+    delete_checkpoints(released)
+    assert list(map(str, tmp_path.iterdir())) == [checkpoint.uri]
+
+
+@pytest.mark.parametrize(
+    "case", ["named_by_bytes", "saved_at_exit", "other_run", "copied", "moved", "later_version"]
+)
+async def test_path_that_may_be_the_only_copy_is_never_released(tmp_path, case):
+    harness, directory = await create_harness(), tmp_path / "checkpoints"
+    if case == "later_version":
+        await publish_checkpoint(harness, None)
+    uri = save_checkpoint(directory).uri
+    if case == "named_by_bytes":
+        await publish_checkpoint(harness, uri.encode())
+    elif case == "saved_at_exit":
+        await harness.learner.close()
+    forget_process_state()
+    if case == "other_run":
+        harness = await create_harness()
+    elif case == "copied":
+        shutil.copytree(directory.rename(tmp_path / "original"), directory)
+    elif case == "moved":
+        directory = directory.rename(tmp_path / "moved")
+
+    await harness.restart_learner()
+    assert not await publish_checkpoint(harness, save_checkpoint(directory))
