@@ -6,8 +6,8 @@
 
 **Cause.** Both files were read like the caches, for which [272](bug-272-unreadable-cache.md) had made any damage count as absence.
 
-**Fix.** Each has a copy, and a start repairs either from the other, so one bad sector still stops nothing. If a file exists and no copy is usable, the worker exits, changes neither, and says what deleting them gives up. A copy that cannot be written is deleted, so a full disk stops nothing either.
+**Fix.** The trust file has a copy, and the version is also the name of an empty file. A start repairs either from the other, so one bad sector still stops nothing. If a file exists and no copy is usable, the worker exits, changes neither, and says what deleting them gives up. A copy that cannot be written is deleted, so a full disk stops nothing either.
 
-**Cost.** A second synced write for each version. A directory of 0.7.0 has one copy until its first start.
+**Cost.** An empty file and a sync of the directory for each version. A directory of 0.7.0 has one copy until its first start.
 
 **Tests.** `test_state_survives_the_damage_of_each_file_in_turn` and `test_state_without_a_usable_file_is_neither_reset_nor_overwritten`.

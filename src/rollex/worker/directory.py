@@ -11,53 +11,36 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from blake3 import blake3
 
-from rollex.protocol.decoding import decode_message
-from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
-from rollex.protocol.limits import Natural
+from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, decode_problems
 from rollex.weights.cache.directory import detect_unreadable_file
 from rollex.worker.disk import TrustState
 from rollex.worker.files import sync_directory, update_small_file
+from rollex.worker.records import (
+    decode_record,
+    encode_record,
+    read_trust_file,
+    read_version_file,
+    write_trust_file,
+    write_version_file,
+)
 from rollex.worker.submission import Submission
 
 T = TypeVar("T")
 
-RECORD_FORMAT = 1
 # Most samples are acknowledged sooner than this, and so never cost a file.
 OUTBOX_FLUSH_INTERVAL_S = 0.5
 
-_CHECKSUM_BYTES = 16
 _SUBMISSION_NAME = re.compile(r"rollex-([0-9a-f]+)-\d+\.sample")
 _PROBLEMS_NAME = re.compile(r"rollex-[0-9a-f]{64}\.problems")
 _POLICY_FILE_NAME = "rollex-run.policy"
 _policy_file_decoder = msgspec.msgpack.Decoder(tuple[StoredFile, bytes])
 _submission_decoder = msgspec.msgpack.Decoder(Submission)
-_version_decoder: "msgspec.msgpack.Decoder[int]" = msgspec.msgpack.Decoder(Natural)
-_trust_decoder = msgspec.msgpack.Decoder(TrustState)
 _bytes_decoder = msgspec.msgpack.Decoder(bytes)
 
 logger = logging.getLogger(__name__)
-
-
-def encode_record(value: object) -> bytes:
-    """Return a checksum, then the format byte and the MessagePack that it covers."""
-    body = bytes([RECORD_FORMAT]) + msgspec.msgpack.encode(value)
-    return blake3(body).digest(_CHECKSUM_BYTES) + body
-
-
-def decode_record(decoder: "msgspec.msgpack.Decoder[T]", data: bytes) -> T:
-    checksum, body = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
-    if not body or blake3(body).digest(_CHECKSUM_BYTES) != checksum:
-        raise CorruptDataError("the checksum does not match")
-    if body[0] != RECORD_FORMAT:
-        raise CorruptDataError(f"the format is {body[0]}; expected {RECORD_FORMAT}")
-    try:
-        return decode_message(decoder, body[1:])
-    except RefusedError as error:
-        raise CorruptDataError(error.detail) from error
 
 
 class DirectoryDisk:
@@ -79,8 +62,7 @@ class DirectoryDisk:
         self._has_write_failed = False
 
     def load_trust_state(self, operator_key: bytes) -> TrustState | None:
-        remedy = "delete it and its copy, and join with the operator's newest invite"
-        return _read_mirrored_record(self._get_trust_path(operator_key), _trust_decoder, remedy)
+        return read_trust_file(self._get_trust_path(operator_key))
 
     def save_trust_state(self, operator_key: bytes, state: TrustState) -> None:
         self._unwritten_trust_states[operator_key] = state
@@ -98,19 +80,17 @@ class DirectoryDisk:
                 path.unlink()
             elif match and (submission := _read_record(path, _submission_decoder)):
                 submissions[submission.sample_id] = submission
-        remedy = "delete it and its copy, after which the worker may use an older version again"
-        version = _read_mirrored_record(self._get_version_path(), _version_decoder, remedy)
-        if version is None:
+        if (version := read_version_file(self._get_version_path())) is None:
             self._create_version_file()
         return version or 0, [submissions[sample_id] for sample_id in sorted(submissions)]
 
     async def save_highest_version(self, version: int) -> None:
-        path, data = self._get_version_path(), encode_record(version)
+        path = self._get_version_path()
         for attempt_index in itertools.count():
             try:
                 # Its owner may have deleted it.
                 self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-                await asyncio.to_thread(_write_mirrored_record, path, data)
+                await asyncio.to_thread(write_version_file, path, version)
                 return
             except OSError as error:
                 if not attempt_index:
@@ -162,7 +142,7 @@ class DirectoryDisk:
         """Take its space before the weights do. On a full disk, take that of an earlier run."""
         with self._tolerate_write_error():
             try:
-                _write_mirrored_record(self._get_version_path(), encode_record(0))
+                write_version_file(self._get_version_path(), 0)
             except OSError:
                 for path in itertools.islice(self._directory.glob("rollex-*.version"), 1):
                     update_small_file(path, encode_record(0))
@@ -199,7 +179,7 @@ class DirectoryDisk:
     def _write_trust_states(self) -> None:
         for operator_key, state in list(self._unwritten_trust_states.items()):
             with self._tolerate_write_error():
-                _write_mirrored_record(self._get_trust_path(operator_key), encode_record(state))
+                write_trust_file(self._get_trust_path(operator_key), state)
                 del self._unwritten_trust_states[operator_key]
 
     async def _sync_submissions(self) -> None:
@@ -267,44 +247,3 @@ def _read_record(path: Path, decoder: "msgspec.msgpack.Decoder[T]") -> T | None:
         logger.warning("discarding %s: %s", path, error)
         path.unlink()
         return None
-
-
-def _get_copy_path(path: Path) -> Path:
-    return path.with_name(f"{path.name}.copy")
-
-
-def _write_mirrored_record(path: Path, data: bytes) -> None:
-    """The copy is current or absent, so a disk without space for it stops nothing."""
-    update_small_file(path, data)
-    try:
-        update_small_file(_get_copy_path(path), data)
-    except OSError:
-        _get_copy_path(path).unlink(missing_ok=True)
-
-
-def _read_mirrored_record(
-    path: Path, decoder: "msgspec.msgpack.Decoder[T]", remedy: str
-) -> T | None:
-    """Read a record that is no cache, and repair either file. Return None only if both are absent.
-
-    A default in its place would accept a retired key, or an older version, again.
-    """
-    records, errors = [], []
-    for each in (path, _get_copy_path(path)):
-        try:
-            data = each.read_bytes()
-            records.append((data, decode_record(decoder, data)))
-        except FileNotFoundError:
-            continue
-        except (OSError, CorruptDataError) as error:
-            errors.append(f"cannot use {each} ({error})")
-    if not records:
-        if errors:
-            raise RollexError(f"{errors[0]}; if that persists, {remedy}")
-        return None
-    if errors:
-        logger.warning("%s; restoring it from the other copy", errors[0])
-    if records != [records[0]] * 2:
-        with contextlib.suppress(OSError):
-            _write_mirrored_record(path, records[0][0])
-    return records[0][1]

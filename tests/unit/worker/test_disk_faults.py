@@ -170,21 +170,22 @@ async def test_state_survives_the_damage_of_each_file_in_turn(
     disk, tmp_path, monkeypatch, fault, suffix
 ):
     await save_state(disk)
-    for pattern in (f"*.{suffix}", f"*.{suffix}.copy", f"*.{suffix}"):
+    for pattern in (f"*.{suffix}", f"*.{suffix}.*", f"*.{suffix}"):
         with monkeypatch.context() as patch:
             damage_files(list(tmp_path.glob(pattern)), fault, patch)
             assert load_state(tmp_path) == (2, 7)
 
 
 @pytest.mark.parametrize("fault", ["read_error", "empty", "flipped"])
-@pytest.mark.parametrize("suffix", ["version", "trust"])
-@pytest.mark.parametrize("has_copy", [False, True])
+@pytest.mark.parametrize(
+    ("suffix", "has_copy"), [("version", False), ("trust", False), ("trust", True)]
+)
 async def test_state_without_a_usable_file_is_neither_reset_nor_overwritten(
     disk, tmp_path, monkeypatch, fault, suffix, has_copy
 ):
     await save_state(disk)
     if not has_copy:
-        next(tmp_path.glob(f"*.{suffix}.copy")).unlink()
+        next(tmp_path.glob(f"*.{suffix}.*")).unlink()
     paths = list(tmp_path.glob(f"*.{suffix}*"))
     with monkeypatch.context() as patch:
         damage_files(paths, fault, patch)

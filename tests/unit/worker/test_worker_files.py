@@ -14,7 +14,7 @@ from rollex.protocol.invites import InviteCode
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, encode_problems
 from rollex.protocol.samples import Lease
-from rollex.worker.directory import DirectoryDisk, decode_record, encode_record
+from rollex.worker.directory import DirectoryDisk
 from rollex.worker.identity import (
     IDENTITY_FILE_NAME,
     export_identity,
@@ -23,6 +23,7 @@ from rollex.worker.identity import (
     read_identity,
     resolve_invite,
 )
+from rollex.worker.records import decode_record, encode_record
 from rollex.worker.submission import Submission, build_submission
 
 RUN_ID = bytes(16)
