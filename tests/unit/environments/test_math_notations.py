@@ -230,20 +230,85 @@ def test_a_worked_solution_may_box_an_excluded_value():
     assert MathEnvironment("unused")._parse_row(row).reference["answer"] == "7"
 
 
-@mark_known_issue("the scorer reads no prose around a box, and compares forms by their symbols")
+SIDES = "Find length and width, respectively."
+
+
 @pytest.mark.parametrize(
-    ("prompt", "reference", "completion", "expected"),
+    ("prompt", "reference", "correct", "wrong"),
     [
-        ("Find length and width, respectively.", "8,3", r"Width \boxed{3}, length \boxed{8}", 1),
-        ("Find length and width, respectively.", "8,3", r"\boxed{8 \text{ cm}, 3 \text{ cm}}", 1),
-        ("List the roots in increasing order.", "2,3", r"\boxed{2<3}", 1),
-        ("Find the first three terms.", "0,1,3", r"\boxed{0, 1, 3, \ldots}", 1),
-        ("Factor $4-x^2$.", "(2-x)(2+x)", r"\boxed{-(x-2)(x+2)}", 1),
-        ("Find x if 2x=14 and x is not negative.", "7", r"x is not $\boxed{7}$.", 0),
+        (
+            SIDES,
+            "8,3",
+            [r"8 \text{ cm}, 3 \text{ cm}", "(8 m, 3 m)"],
+            [r"3 \text{ cm}, 8 \text{ cm}", "8 m, 3 cm", "8 million, 3 million", "8>3"],
+        ),
+        (
+            SIDES,
+            r"8 \text{ cm}, 3 \text{ cm}",
+            [r"8 \text{ cm}, 3 \text{ cm}", "8, 3"],
+            ["8 m, 3 m", "3, 8"],
+        ),
+        ("Find both sides.", "8 cm, 3 cm", ["3 cm, 8 cm", "3, 8"], ["3 m, 8 m"]),
+        ("Find both sides in terms of $m$.", "8,3", ["3, 8"], ["8 m, 3 m"]),
+        ("List the roots in increasing order.", "2,3", ["2<3"], ["3<2", "2>3", "2<x<3"]),
+        ("List the roots from greatest to least.", "3,2", ["3>2"], ["3<2", "2<3"]),
+        ("Find the roots.", "2,3", ["3, 2"], ["2<3"]),
+        (
+            "Find the first three terms.",
+            "0,1,3",
+            [r"0, 1, 3, \ldots", "0,1,3,..."],
+            [r"0, 1, \ldots", r"0, 1, \dots, 3"],
+        ),
+        ("List the roots in increasing order.", "0,1,3", ["0, 1, 3"], [r"0, 1, 3, \ldots"]),
+        (
+            "Factor $4-x^2$.",
+            "(2-x)(2+x)",
+            ["-(x-2)(x+2)", "(x-2)(-x-2)"],
+            ["(x-2)(x+2)", "-(x^2-4)"],
+        ),
+        ("Factor $2x-2x^3$.", "2x(1-x)(1+x)", ["-2x(x-1)(x+1)"], ["-x(2x-2)(x+1)", "-2x(x^2-1)"]),
+        ("Remove the sign of $-(x-2)(x+2)$.", "(2-x)(2+x)", ["(x+2)(2-x)"], ["-(x-2)(x+2)"]),
     ],
 )
-def test_an_unusual_form_has_the_reward_of_its_meaning(prompt, reference, completion, expected):
-    check_rewards(expected, reference, [completion], prompt)
+def test_an_unusual_form_has_the_reward_of_its_meaning(prompt, reference, correct, wrong):
+    check_rewards(1, reference, format_boxes(*correct), prompt)
+    check_rewards(0, reference, format_boxes(*wrong), prompt)
+
+
+def test_labeled_boxes_have_the_order_of_the_request():
+    correct = [
+        r"Width \boxed{3}, length \boxed{8}",
+        r"The length is $\boxed{8}$ cm. The width is $\boxed{3}$ cm.",
+        r"The length and width are \boxed{8} and \boxed{3}",
+        r"The width is \boxed{3}. With the length, we get \boxed{8, 3}",
+    ]
+    wrong = [
+        r"Width \boxed{8}, length \boxed{3}",
+        r"Width \boxed{8} and length \boxed{3}",
+        r"Width \boxed{3} or length \boxed{8}",
+        r"Width \boxed{3}, length \boxed{8}. Then the length is \boxed{9}",
+    ]
+    check_rewards(1, "8,3", correct, SIDES)
+    check_rewards(0, "8,3", wrong, SIDES)
+
+
+@pytest.mark.parametrize(
+    "prompt",
+    ["Find x if 2x=14 and x is not negative.", "What is the probability that it is not red, in %?"],
+)
+def test_a_negated_condition_allows_no_denied_box(prompt):
+    check_rewards(0, "7", [r"x is not $\boxed{7}$."], prompt)
+
+
+def test_a_rejected_box_is_no_answer():
+    rejected = [
+        r"One might get $\boxed{7}$, which is a mistake. The sum is 8.",
+        r"So \(\boxed{7}\) is incorrect, since we carry 1.",
+        r"We get \boxed{7}, but this is wrong",
+    ]
+    check_rewards(0, "7", rejected)
+    check_rewards(1, "7", [r"$\boxed{8}$ is wrong. It is $\boxed{7}$, which is an error of 1%."])
+    check_rewards(1, "7", [r"Step $\boxed{7}$ is incorrect."], "Which step is wrong?")
 
 
 def test_a_denied_box_is_no_answer():
@@ -268,14 +333,21 @@ def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
 
 @mark_known_issue("the scorer reads no free prose")
 @pytest.mark.parametrize(
-    ("expected", "reference", "completion"),
+    ("expected", "prompt", "reference", "completion"),
     [
-        (0, "7", r"One might get $\boxed{7}$, which is a mistake. The sum is 8."),
-        (1, "all even numbers", r"\boxed{\text{every even number}}"),
+        (0, "Add them.", "7", r"One might get $\boxed{7}$. I forgot to carry, so the sum is 8."),
+        (0, "How many of 10 are not red, if 3 are?", "7", r"It is not $\boxed{7}$."),
+        (1, "Find all n.", "all even numbers", r"\boxed{\text{every even number}}"),
+        (
+            1,
+            "There are $m$ medals on $n$ days. Find $(m, n)$.",
+            "(36, 6)",
+            r"It lasted \boxed{6} days, and the number of medals is \boxed{36}.",
+        ),
     ],
 )
-def test_prose_counts_by_its_meaning(expected, reference, completion):
-    check_rewards(expected, reference, [completion])
+def test_prose_counts_by_its_meaning(expected, prompt, reference, completion):
+    check_rewards(expected, reference, [completion], prompt)
 
 
 def test_a_text_reference_may_start_with_a_number_word(tmp_path):

@@ -35,6 +35,7 @@ _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
 _ITEM_NAME = re.compile(r"(?<![^ ,])([a-zA-Z])(?:_\{?\d+\}?)? ?= ?")
 _NAMED_ITEM = re.compile(r"(?P<name>[a-zA-Z](?:_\{?[0-9]{1,9}\}?)?) ?= ?(?P<value>.+)")
+_ELLIPSIS = re.compile(r", ?(?:\\[lc]?dots|…|\.*) ?$")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
 _BRACKETED_SUM = re.compile(
@@ -83,7 +84,8 @@ class _Comparison:
             and "(" not in self._text[:2]
             and prompts.is_order_requested(self._prompt)
         ):
-            actual = self._parse(_format_sequence(actual.text, self._prompt))
+            text = _format_sequence(actual.text, self._prompt)
+            actual = actual if text == actual.text and actual.unit else self._parse(text)
         # Beside a choice's value, a lower-case letter is a variable and no label.
         if len(values) == 3 and re.fullmatch("[a-z]", actual.text):
             values = values[:1]
@@ -253,11 +255,14 @@ class _Comparison:
         if _list_symbols(answer) == symbols:
             return False
         has_equation = _EQUALS.search(reference) is not None
+        has_same_factors = _have_same_factors(reference, answer)
         for formula in self._formulas:
             question = formula if has_equation else _EQUALS.split(formula)[-1]
             if _RELATION.search(question) or _HUGE_NUMBER.search(question):
                 continue
             is_other_form = _list_symbols(question) != symbols
+            if has_same_factors and not _have_same_factors(reference, question):
+                continue
             is_alike = has_equation == (_EQUALS.search(question) is not None)
             # After a timeout, the formula is not the answer, whose evaluation has ended in time.
             with contextlib.suppress(TimeoutError):
@@ -290,6 +295,11 @@ class _Comparison:
 def _format_sequence(text: str, prompt: str) -> str:
     r"""Write `x = 1 or x = 3` and `\{1, 3\}` as a list in that order, and named items by name."""
     text = re.sub(r"^\\\{(.*)\\\}$", r"\1", re.sub(r",? (?:or|and) ", ", ", text))
+    if prompts.are_terms_requested(prompt):
+        text = _ELLIPSIS.sub("", text)
+    # `2 < 3` lists its sides in increasing order.
+    if (sign := prompts.find_order_sign(prompt)) and "," not in text and "=" not in text:
+        text = text.replace(sign, ",")
     items = [_NAMED_ITEM.fullmatch(item.strip()) for item in text.split(",")]
     values = {re.sub("[{}]", "", item["name"]): item["value"] for item in items if item}
     if len(values) == len(items) > 1 and (names := prompts.sort_names([*values], prompt)):
@@ -340,6 +350,18 @@ def _list_symbols(text: str) -> list[list[str]]:
     text = rewrite_as_latex(re.sub(r"\\frac ?(\d) ?(\d)", r"\\frac{\1}{\2}", text))
     text = _NO_SYMBOL.sub(" ", re.sub(r"\\frac|\\over\b", "/", text))
     return sorted(sorted(_SYMBOL.findall(side)) for side in _EQUALS.split(text))
+
+
+def _have_same_factors(reference: str, answer: str) -> bool:
+    """Whether two products differ only in their order and signs, as `2(1-x)` and `-2(x-1)` do."""
+    factors = []
+    for text in (reference, answer):
+        rest = _BRACKETED_SUM.sub(" ", text).strip().removeprefix("-")
+        if re.search(r"[-+=,]", rest):
+            return False
+        texts = [rest, *_BRACKETED_SUM.findall(text)]
+        factors.append(sorted(_list_symbols(re.sub(r"(?<![\^{])-", " ", each)) for each in texts))
+    return factors[0] == factors[1] and len(factors[0]) > 1
 
 
 def _split_ratio(text: str) -> list[str]:

@@ -14,7 +14,11 @@ from rollex.environments.math_problems.choices import add_choices
 from rollex.environments.math_problems.comparison import compare_answer
 from rollex.environments.math_problems.extraction import extract_answer, has_irregular_box
 from rollex.environments.math_problems.notation import has_recent_character
-from rollex.environments.math_problems.prompts import is_exclusion_requested
+from rollex.environments.math_problems.prompts import (
+    is_exclusion_requested,
+    list_item_labels,
+    mentions_mistake,
+)
 from rollex.environments.math_problems.references import (
     is_placeholder,
     is_proved_statement,
@@ -135,7 +139,7 @@ class MathEnvironment:
         score = Score(0.0, is_reproducible=_has_current_rules(problem))
         if CORRECTNESS in self._weights and "answer" in problem.reference:
             text = strip_reasoning(completion) if final_text is None else final_text
-            answer = extract_answer(text, allows_denial=is_exclusion_requested(problem.prompt))
+            answer = _extract_requested_answer(problem, text)
             score = self._check_answer(problem, answer)
             if not _is_portable(problem, text, answer):
                 score = msgspec.structs.replace(score, is_reproducible=False)
@@ -191,6 +195,17 @@ class MathEnvironment:
             reference["is_conversation"] = isinstance(value, list)
             reference["columns"] = _select_columns(row)
         return Problem(prompt, reference, self._tool)
+
+
+def _extract_requested_answer(problem: Problem, text: str) -> str | None:
+    prompt, comma_count = _join_messages(problem.prompt), problem.reference["answer"].count(",")
+    labels = list_item_labels(prompt) if comma_count else []
+    return extract_answer(
+        text,
+        allows_denial=is_exclusion_requested(prompt),
+        allows_rejection=mentions_mistake(prompt),
+        item_labels=labels if len(labels) == comma_count + 1 else (),
+    )
 
 
 def _has_current_rules(problem: Problem) -> bool:

@@ -1,6 +1,7 @@
 """Finds the last marked answer: a box, `<answer>` tags, a `####` line or an `Answer:` line."""
 
 import re
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from rollex.environments.math_problems.notation import MAX_ANSWER_LENGTH, WORD, remove_formatting
@@ -16,6 +17,11 @@ BOX = re.compile(
 )
 _DENIED_BOX = re.compile(
     r"(?:\b(?:is|be|are|equals?) not|n't(?: be)?)(?!\s*\n\s*\n)[\s$]*(?:\\\( ?)?\Z"
+)
+_REJECTION = re.compile(
+    r"""(?x) (?:[ $]|\\[)\]]){0,6} (?:,?\ ?(?:which|but\ (?:this|that|it))\ )? (?:is|was|would\ be)
+    \ (?:wrong|incorrect|not\ correct|a\ mistake|an\ error)
+    (?=[.,;!\n]|\ (?:because|since)\b|\ *\Z)"""
 )
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
@@ -51,15 +57,24 @@ class _Mark(NamedTuple):
 
 
 def extract_answer(
-    text: str, *, is_solution: bool = False, allows_denial: bool = False
+    text: str,
+    *,
+    is_solution: bool = False,
+    allows_denial: bool = False,
+    allows_rejection: bool = False,
+    item_labels: Sequence[str] = (),
 ) -> str | None:
     """Return the last marked answer, together with those that form one list with it.
 
     In a row's worked solution, an `Answer:` line does not replace an earlier answer.
     There, and with `allows_denial`, a box after a negation is an answer like any other.
+    With `allows_rejection`, so is a box before words such as "is wrong".
+    `item_labels` has a word for each item of an ordered list, by which text can name its box.
     """
     text = _TAGS.sub(_convert_tags, _QUOTED_MARKER.sub('""', text))
-    answer, end = _join_marks(text, _list_boxes(text, allows_denial or is_solution))
+    boxes = _list_boxes(text, allows_denial or is_solution, allows_rejection or is_solution)
+    answer, end = _join_marks(text, boxes)
+    answer = _join_labeled_boxes(text, boxes, item_labels) or answer
     lines: list[_Mark] = []
     for match in list(_LINE.finditer(text, end))[-_MAX_MARK_COUNT:]:
         line, has_label = _read_line(text, match)
@@ -78,8 +93,10 @@ def extract_answer(
 
 
 def has_irregular_box(text: str) -> bool:
-    """Whether a box has no braces or follows a negation. 0.7.0 reads those differently."""
-    return any(match["digits"] or _is_denied(match) for match in BOX.finditer(text))
+    """Whether a box has no braces, or is denied or rejected. 0.7.0 reads those differently."""
+    if any(match["digits"] or _is_denied(match) for match in BOX.finditer(text)):
+        return True
+    return any(_REJECTION.match(text, box.end) for box in _list_boxes(text, True, True))
 
 
 def _is_denied(box: re.Match[str]) -> bool:
@@ -95,13 +112,14 @@ def _convert_tags(match: re.Match[str]) -> str:
     return f"\n{content}\n" if has_marker else rf"\boxed{{{content} }}"
 
 
-def _list_boxes(text: str, allows_denial: bool) -> list[_Mark]:
+def _list_boxes(text: str, allows_denial: bool, allows_rejection: bool) -> list[_Mark]:
     boxes = []
     for match in list(BOX.finditer(text))[-_MAX_MARK_COUNT:]:
         content, end = match["digits"] or "", match.end()
         if not content:
             content, end = _read_group(text, end)
-        if not allows_denial and _is_denied(match):
+        is_rejected = not allows_rejection and _REJECTION.match(text, end)
+        if is_rejected or (not allows_denial and _is_denied(match)):
             content = f"not {content}"
         boxes.append(_Mark(match.start(), end, content.strip()))
     return boxes
@@ -165,6 +183,20 @@ def _join_marks(text: str, marks: list[_Mark]) -> tuple[str, int]:
     # A mark that is only repeated is no list, but a list may have an item twice.
     answer = ", ".join(contents if len({c.rstrip(".") for c in contents}) > 1 else contents[:1])
     return answer, marks[-1].end if marks else 0
+
+
+def _join_labeled_boxes(text: str, boxes: list[_Mark], labels: Sequence[str]) -> str:
+    """Return the last boxes in the order of `labels` if the text before each has one of them."""
+    contents: dict[str, str] = {}
+    ends = [0, *(box.end for box in boxes)]
+    for previous_end, box in list(zip(ends, boxes, strict=False))[-len(labels) :] if labels else ():
+        start = max(previous_end, box.start - MAX_ANSWER_LENGTH)
+        sentence = re.split(r"[.?!]\s", text[start : box.start].lower())[-1]
+        found = [label for label in labels if re.search(rf"\b{label}\b", sentence)]
+        if len(found) != 1 or "," in box.content or _DENIAL.search(sentence):
+            return ""
+        contents[found[0]] = box.content
+    return ", ".join(contents[label] for label in labels) if len(contents) == len(labels) else ""
 
 
 def _is_list_separator(text: str) -> bool:

@@ -43,14 +43,22 @@ _OTHER_REQUEST = re.compile(
 _ARTICLE = re.compile(r"\ba (?!and\b)(?=[a-z]{3})")
 _HINT = re.compile(r"(?i)\bhint\b[^.?!]*")
 _VALUE_ORDER = re.compile(r"(?i)ing order|st to\b")
+_VALUE_DIRECTION = re.compile(
+    r"""(?ix) \b(?: (?P<increasing> (?:increas|ascend)ing\ order | (?:least|smallest|lowest)\ to )
+    | (?:decreas|descend)ing\ order | (?:greatest|largest|highest)\ to )"""
+)
+_REQUEST_VERB = re.compile(r"^(?:what are|\w+) ")
 _REQUEST_CLAUSE = re.compile(
     r"(?i)\b(?:find|determine|compute|calculate|what|give|state|list|write|enter)\b(?=([^.?!]*))"
 )
 _TERM_REQUEST = re.compile(r"(?i)\bthe (?:first|next) \w+ terms\b")
 _NEGATED_REQUEST = re.compile(
-    r"""(?ix) \b(?:find|determine|what|which|how|state|give|list|identify)\b [^.?!]{0,120}?
+    r"""(?ix) \b(?:find|determine|what|which|how|state|give|list|identify)\b
+    # A negation in a condition, or in an event whose probability is requested, excludes no value.
+    (?: (?!\b(?:if|given|assuming|provided|probability)\b) [^.?!] ){0,120}?
     (?: \b(?:not|cannot|never|excluded|undefined|impossible|restrict\w+) | n't )\b"""
 )
+_MISTAKE = re.compile(r"(?i)\b(?:wrong|incorrect|not correct|mistak|error|erroneous|false)")
 _PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
 _VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|calculate|what|how)\b")
 _FORM_REQUEST = re.compile(
@@ -135,8 +143,35 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
 
 
 def is_exclusion_requested(prompt: str) -> bool:
-    """Whether the question has a negation, as in "What value can x not take?"."""
+    """Whether the request itself has a negation, as in "What value can x not take?"."""
     return _NEGATED_REQUEST.search(prompt) is not None
+
+
+def mentions_mistake(prompt: str) -> bool:
+    """Then a correct answer may be called wrong, as for "Which step is incorrect?"."""
+    return _MISTAKE.search(prompt) is not None
+
+
+def list_item_labels(prompt: str) -> list[str]:
+    """Return a distinct word for each item of "Find the length and the width, respectively"."""
+    request, separator, _ = (_find_order_request(prompt) or "").lower().rpartition(", respectively")
+    items = re.split(r",? and |, ", _REQUEST_VERB.sub("", request)) if separator else []
+    words = [re.findall(r"(?<![\\\w])[a-z]{4,}\b", item) for item in items]
+    labels = [
+        next((word for word in own if sum(word in each for each in words) == 1), "")
+        for own in words
+    ]
+    return labels if len(labels) > 1 and all(labels) else []
+
+
+def find_order_sign(prompt: str) -> str:
+    """Return the sign between the items if the prompt asks to sort their values, or ""."""
+    matches = list(_VALUE_DIRECTION.finditer(_find_order_request(prompt) or ""))
+    return "" if not matches else "<" if matches[-1]["increasing"] else ">"
+
+
+def are_terms_requested(prompt: str) -> bool:
+    return _TERM_REQUEST.search(_find_order_request(prompt) or "") is not None
 
 
 def is_proof_requested(prompt: str) -> bool:

@@ -135,7 +135,7 @@ def parse_reference(text: str, prompt: str) -> Reference:
         return Reference(ReferenceType.YES_OR_NO, (parse_value(verdict), whole), context)
     values = (*(parse_value(each, context) for each in _list_parts(text, whole, prompt)), whole)
     if _is_ordered_list(values[0], prompt):
-        values = (parse_value(f"({values[0].expression})", context),)
+        values = (parse_value(f"({values[0].expression})", context)._replace(unit=values[0].unit),)
     if values[0].literal:
         return Reference(ReferenceType.NUMBER, values, context)
     is_text = WORD.search(values[0].expression)

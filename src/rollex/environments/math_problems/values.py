@@ -56,6 +56,10 @@ _QUANTITY = re.compile(
     | (?!\ \\cdot) (?:(?:\ ?/\ ?|\ (?:\\cdot\ +)?){_UNIT_WORD}){{0,5}} )""",
     re.VERBOSE,
 )
+# A sign of percent or degrees belongs to its item.
+_NUMBER_LIST = re.compile(r"(?!.*(?:%|\\circ))(?P<bracket>\()?(?P<items>[^()]+)(?(bracket)\))")
+# It separates no thousands.
+_COMMA = re.compile(r"(?<!\d),")
 # A lone `$` opens no formula.
 _CURRENCY_SIGN = re.compile(r"\\(\$)|^[^$]*(\$)[^$]*$|([€£¥₹])")
 
@@ -96,7 +100,8 @@ def parse_value(source: str, context: str = "") -> Value:
     if match and re.search(r"(?:,|;|\band\b|\bor\b).*=", text[match.end() :]):
         match = None
     name, expression = (match["name"], text[match.end() :]) if match else ("", text)
-    expression, unit = _split_unit(expression, source, context)
+    items = _split_item_units(expression, source, context)
+    expression, unit = items or _split_unit(expression, source, context)
     if currency := _CURRENCY_SIGN.search(source):
         symbol = CURRENCY_SIGNS["".join(currency.groups(""))]
         # In `$7 m`, the letter is a scale.
@@ -115,6 +120,20 @@ def _parse_domain(text: str) -> frozenset[str]:
         "nonnegative": "negative",
     }
     return frozenset(name for name, pattern in patterns.items() if re.search(pattern, text))
+
+
+def _split_item_units(text: str, source: str, context: str) -> tuple[str, Unit] | None:
+    """Return `8, 3` and the unit for `8 cm, 3 cm`, or None unless all numbers have one unit."""
+    if not (match := _NUMBER_LIST.fullmatch(text)):
+        return None
+    items = [_split_unit(each.strip(), source, context) for each in _COMMA.split(match["items"])]
+    unit = items[0][1]
+    if len(items) < 2 or not unit or any(each[1] != unit for each in items):
+        return None
+    if not all(parse_literal(value) for value, _ in items):
+        return None
+    expression = ", ".join(value for value, _ in items)
+    return f"({expression})" if match["bracket"] else expression, unit
 
 
 def _split_unit(text: str, source: str, context: str) -> tuple[str, Unit]:
