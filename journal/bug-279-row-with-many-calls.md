@@ -9,6 +9,10 @@
 **Fix.** Without a solution, tests that have a loop run against a stub in their own process, without their assertions. If they exceed 250,000 calls both when every result is true and when every one is false, the row is skipped.
 
 **Still open.** If the program's results decide the number of calls, no stub shows it. Such a row needs a solution, or weight 0.
+No rule on the tests can decide it: `while n < 10**6: n = f(n)` makes a million calls if the prompt asks for `n + 1`, and one if it asks for `n + 10**6`. Two remedies at scoring time were considered, and not built:
+
+- Stopping at 250,000 calls shortens each attempt. But a correct program that now ends in time with more calls would be dropped, while a wrong one still scores 0.
+- Remembering the row after one such sample lets one program with a long generator disable a sound row, and makes a reward depend on earlier samples.
 
 **Cost.** One or two sandbox runs when such a row loads.
 

@@ -134,12 +134,29 @@ def test_a_reload_notices_rows_that_it_would_load(tmp_path, change):
     assert (environment.reload_problems(stored) == stored) == (change == "none")
 
 
-@mark_known_issue("without a digest, an appended row looks like one that 0.7.0 skipped")
-def test_a_reload_notices_a_row_after_the_problems_that_0_7_0_stored(tmp_path):
-    stored = PythonEnvironment(write_rows(tmp_path / "a", [CASES])).load_problems()
-    del stored[-1].reference["rows_digest"]
-    path = write_rows(tmp_path / "b", [CASES, CASES | {"question": "Another."}])
-    assert PythonEnvironment(path).reload_problems(stored) != stored
+@pytest.mark.parametrize(
+    ("fields", "new_fields", "is_noticed"),
+    [
+        ({}, {"question": "Another."}, True),
+        ({}, {}, False),
+        ({}, {"question": "If there are several, print any."}, False),
+        ({}, {"tests": [{"input": "1", "output": each} for each in "23"]}, False),
+        ({"solution": "print(2 * int(input()))"}, {"question": "Halve.", "solution": "0"}, False),
+        pytest.param(
+            {"solution": "print(2 * int(input()))"},
+            {"question": "Another."},
+            True,
+            marks=mark_known_issue("the row's solution may have failed under 0.7.0"),
+        ),
+    ],
+)
+def test_a_reload_notices_a_row_after_the_problems_that_0_7_0_stored(
+    tmp_path, fields, new_fields, is_noticed
+):
+    row = CASES | fields
+    stored = [parse_row(row, rules_version=3)]
+    environment = PythonEnvironment(write_rows(tmp_path / "a", [row, row | new_fields]))
+    assert environment.reload_problems(stored) == ([] if is_noticed else stored)
 
 
 def find_skip_reason(environment, tests):
@@ -227,3 +244,27 @@ def test_a_row_with_several_correct_outputs_is_skipped_or_accepts_each(environme
     row = {"question": "Print a divisor of n above 1.", "tests": [{"input": "6", "output": "2"}]}
     is_skipped = environment._find_defect(row, parse_row(row))
     assert is_skipped or environment.score_completion(parse_row(row), "print(input())").value == 1
+
+
+@pytest.mark.parametrize(
+    ("text", "is_skipped"),
+    [
+        ("If there are multiple ways to select them, pick any of them.", True),
+        ("If there are many optimal trees, output a description of any one of them.", True),
+        ("Print YES in the first line and any correct coloring in the second.", True),
+        ("Print s, where s is any binary string satisfying the conditions.", True),
+        ("Print the addresses, one per line in the arbitrary order.", True),
+        ("The interactor is not adaptive.", True),
+        ("Выведите любой из них.", True),
+        ("If there are multiple such hooks, he chooses any of them.", False),
+        ("Print the maximal length of any valid path.", False),
+        pytest.param(
+            "Print the count of bacteria when you finally find any microscope.",
+            False,
+            marks=mark_known_issue("a phrase of the story counts like one about the output"),
+        ),
+    ],
+)
+def test_a_phrase_shows_several_correct_outputs(environment, text, is_skipped):
+    row = CASES | {"question": text}
+    assert bool(environment._find_defect(row, parse_row(row))) == is_skipped

@@ -106,12 +106,41 @@ def test_only_the_requested_digits_count(score_program, text, expected_output, o
     assert score_program(tests, f"print({output!r})", text) == expected
 
 
-@mark_known_issue("decimal places do not set the error, and no request lowers it below 1e-6")
 @pytest.mark.parametrize(
     ("text", "expected_output", "output", "expected"),
     [
         ("Print it with 10 significant digits.", "0.1428571429", "0.142857", 0),
         ("Print it with at least 4 digits after the point.", "0.142857142857", "0.1429", 1),
+        ("Print it with 10 significant digits.", "0.1428571429", "0.142857142857", 1),
+        ("Print it with at least 4 digits after the point.", "0.142857142857", "0.143", 0),
+        ("Print it with at least 4 digits after the point.", "0.1429", "0.142857142857", 1),
+        ("Print it with at least 4 digits after the point.", "0.1429", "0.1428", 0),
+        ("The answer must be correct up to three decimal places.", "0.8333333", "0.833", 1),
+        ("Print it with 2 decimal places.", "0.142857142857", "0.14", 1),
+        ("Print one with 2 decimal places, and the other exactly.", "0.14 0.125", "0.14 0.13", 0),
+        ("Return it rounded to 2 decimal places.", "212.5", "212.504", 0),
+        ("Print at least one digit after the point.", "0.125", "0.1", 0),
+        ("The grade has at least 2 digits after the point. Print it.", "0.125", "0.13", 0),
+        ("Print the sum of inputs with 2 decimal places, halved.", "0.125", "0.13", 0),
+        ("Print at least 2 digits after the point. The error may be 1e-4.", "0.125", "0.13", 0),
+        ("Print it with 9 decimal places.", "0.142857143", "0.142857", 0),
+        ("Print it with 20 decimal places.", "0.14285714285714284921", "0.142857142857", 1),
+        ("The error may be 1e-9.", "0.142857142857", "0.1428571", 0),
+        ("The error may be 1e-9.", "0.142857142857", "0.142857143", 1),
+        ("The error may be 1e-9.", "0.142857", "0.142857142857", 1),
+        ("The error may be 1e-9.", "1428571.428571428571", "1428571.4285714", 1),
+        ("Inputs have a precision of 1e-9. Be right to 1e-6.", "0.142857142857", "0.142857", 1),
+        ("It is correct if it has at most 10 - 4 absolute error.", "0.142857142857", "0.1429", 1),
+        ("It is accepted if it differs by no more than 1e-4.", "0.142857142857", "0.1429", 1),
+        ("It is accepted if it differs by no more than 1e-4.", "0.142857142857", "0.143", 0),
+        ("It is checked with a precision of 0.01.", "1.41", "1.42", 1),
+        pytest.param(
+            "Print the square root of 2 with a precision of 0.01.",
+            "1.41",
+            "1.42",
+            1,
+            marks=mark_known_issue("the same words can ask for an exact number of cents"),
+        ),
     ],
 )
 def test_the_requested_precision_is_the_error(

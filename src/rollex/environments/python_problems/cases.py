@@ -1,5 +1,6 @@
 """Runs a program on each case, and compares its outputs outside the sandbox."""
 
+import contextlib
 import itertools
 import json
 import math
@@ -11,6 +12,7 @@ from fractions import Fraction
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.python_problems.reference import CaseReference, build_module
+from rollex.environments.python_problems.statements import Precision
 from rollex.environments.sandbox import ProgramStatus, Sandbox
 
 # The output limit is a multiple of this, since a program can find out its limit.
@@ -35,12 +37,12 @@ def score_cases(
     code: str,
     tolerance: float | None,
     max_total_s: float | None = None,
-    digit_count: int = 0,
+    precision: Precision | None = None,
 ) -> Score:
     """Score 1 if `code` gives every expected output. The first failure ends the run."""
     source = build_module(code, has_prelude=True) if reference.function_name else code
     step_count = 2 * max(map(len, reference.outputs)) // _OUTPUT_LIMIT_STEP_BYTES + 1
-    is_expected = _Comparer(reference, tolerance, digit_count).is_expected
+    is_expected = _Comparer(reference, tolerance, precision).is_expected
     # In UTF-8, one stray character would make the whole output take four bytes for each.
     encoding = "latin-1" if all(map(str.isascii, reference.outputs)) else "utf-8"
     with sandbox.load_program(source, reference.function_name, max_total_s) as program:
@@ -69,9 +71,9 @@ class _Comparer:
     """Without a `tolerance` or a stated error, each digit of an expected number counts."""
 
     def __init__(
-        self, reference: CaseReference, tolerance: float | None, digit_count: int = 0
+        self, reference: CaseReference, tolerance: float | None, precision: Precision | None = None
     ) -> None:
-        self._digit_count = digit_count
+        self._precision = precision or Precision()
         self._is_strict = tolerance is None and not reference.absolute_error
         is_absolute = tolerance is None and reference.absolute_error > DEFAULT_TOLERANCE
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
@@ -135,8 +137,10 @@ class _Comparer:
         actual, expected = float(actual_text), float(expected_text)
         if not self._has_fractions or not math.isfinite(expected):
             return False
-        if self._digit_count and _has_leading_digits(actual_text, expected_text, self._digit_count):
-            return True
+        with contextlib.suppress(DecimalException):
+            numbers = Decimal(actual_text), Decimal(expected_text)
+            if (is_precise := _compare_precision(*numbers, self._precision)) is not None:
+                return is_precise
         # The factor is for rounding: 0.333334 - 0.333333 exceeds 1e-6.
         error = max(self._absolute_error, self._relative_error * abs(expected))
         return abs(actual - expected) <= error * (1 + 1e-6) and (
@@ -144,14 +148,20 @@ class _Comparer:
         )
 
 
-def _has_leading_digits(actual_text: str, expected_text: str, digit_count: int) -> bool:
-    """Whether a number of over `digit_count` digits is off by less than a unit of that digit."""
-    try:
-        actual, expected = Decimal(actual_text), Decimal(expected_text)
-        unit = Decimal(1).scaleb(expected.adjusted() + 1 - digit_count)
-        return len(expected.as_tuple().digits) > digit_count and abs(actual - expected) < unit
-    except DecimalException:
-        return False
+def _compare_precision(actual: Decimal, expected: Decimal, precision: Precision) -> bool | None:
+    """Return None if `precision` neither accepts nor refuses `actual`."""
+    _, digits, exponent = expected.as_tuple()
+    difference, last_unit = abs(actual - expected), Decimal(1).scaleb(int(exponent))
+    digit_unit = Decimal(1).scaleb(expected.adjusted() + 1 - precision.digit_count)
+    if 0 < precision.digit_count < len(digits) and difference < digit_unit:
+        return True
+    place_unit = Decimal(1).scaleb(-precision.place_count)
+    # If `expected` is rounded to the requested place, a difference of half a unit changes it.
+    if precision.place_count and difference < place_unit / (1 if last_unit < place_unit else 2):
+        return True
+    relative_error = precision.max_relative_error
+    error = max(precision.max_absolute_error, relative_error * abs(float(expected)))
+    return False if relative_error and difference > Decimal(error) + last_unit else None
 
 
 def _has_expected_digits(actual_text: str, expected_text: str) -> bool:

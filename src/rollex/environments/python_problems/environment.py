@@ -34,7 +34,7 @@ from rollex.environments.python_problems.reference import CaseReference, Referen
 from rollex.environments.python_problems.rows import RULES_VERSION
 from rollex.environments.python_problems.statements import (
     find_checker_phrase,
-    find_requested_digit_count,
+    find_precision,
     may_allow_error,
 )
 from rollex.environments.python_problems.syntax import PARSE_ERRORS, parse_module
@@ -146,6 +146,7 @@ class PythonEnvironment:
             islice(stored, len(stored) - 1), [replace(stored[-1], reference=last_reference)]
         )
         expected, found_count = next(remaining, None), 0
+        last_row: Row = {}
         # An earlier release may have created the run from a file with repeated keys.
         for _, row in iterate_rows(self._path, self._sha256, allows_repeated_keys=True):
             if not isinstance(row, dict):
@@ -154,7 +155,9 @@ class PythonEnvironment:
                 with contextlib.suppress(ValueError, UnsolvableRowError):
                     self._hash_problem(hasher, row, self._parse_row(row))
             if expected is not None and expected in self._iterate_stored_forms(row):
-                expected, found_count = next(remaining, None), found_count + 1
+                expected, found_count, last_row = next(remaining, None), found_count + 1, row
+            elif expected is None and digest is None and self._is_appended(row, last_row, stored):
+                return stored[:-1]
         if expected is not None:
             return stored[:found_count]
         # The problems of 0.7.0 and earlier have no digest.
@@ -191,10 +194,10 @@ class PythonEnvironment:
         code: str,
         max_total_s: float | None = None,
     ) -> Score:
-        tolerance, digit_count = self._select_tolerance(problem), 0
+        tolerance, precision = self._select_tolerance(problem), None
         if self._float_tolerance is None:
-            digit_count = find_requested_digit_count(problem.prompt)
-        return score_cases(self._sandbox, reference, code, tolerance, max_total_s, digit_count)
+            precision = find_precision(problem.prompt, reference.outputs, reference.absolute_error)
+        return score_cases(self._sandbox, reference, code, tolerance, max_total_s, precision)
 
     def _select_tolerance(self, problem: Problem) -> float | None:
         """A prompt may state an error in words from which the loader has not read its size."""
@@ -206,6 +209,26 @@ class PythonEnvironment:
     def _hash_problem(self, hasher: blake3, row: Row, problem: Problem) -> None:
         is_skipped = "inputs" in problem.reference and self._find_checker(row, problem.prompt)
         hasher.update(encode_problems([problem]) + bytes([bool(is_skipped)]))
+
+    def _is_appended(self, row: Row, last_row: Row, stored: Sequence[Problem]) -> bool:
+        """Whether 0.7.0 would have stored `row` without running code, and has not.
+
+        `last_row` is that of the last problem. 0.7.0 may not have read another layout.
+        """
+        if row.keys() != last_row.keys() or "inputs" not in stored[-1].reference:
+            return False
+        with contextlib.suppress(ValueError, UnsolvableRowError):
+            problem = self._parse_row(row, rules_version=3)
+            inputs = problem.reference.get("inputs")
+            # 0.7.0 had another tolerance for the outputs of a repeated input.
+            return (
+                bool(inputs)
+                and len(set(inputs)) == len(inputs)
+                and not (self._checks_solutions and list_solutions(row))
+                and not self._find_checker(row, problem.prompt)
+                and problem not in stored
+            )
+        return False
 
     def _iterate_stored_forms(self, row: Row) -> Iterator[Problem]:
         """Yield the problem that each release stores for `row`."""
