@@ -86,6 +86,20 @@ def test_steps_are_even_at_the_disk_limit():
         assert result.status.slow_stage is None
 
 
+def test_pace_at_the_disk_limit_is_steady_soon_after_the_start_and_after_a_late_checkpoint():
+    retention = RetentionSettings(disk_limit_mb=45)
+    with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:
+        # The first leases fill the space, which returns only three steps later.
+        cell.run_for(4 * STEP_S)
+        counts = [len(cell.run_for(STEP_S).latencies_s) for _ in range(6)]
+        cell.step_s = 4 * STEP_S
+        cell.run_for(STEP_S)
+        cell.step_s = STEP_S
+        cell.run_for(5 * STEP_S)
+        counts += [len(cell.run_for(STEP_S).latencies_s) for _ in range(5)]
+        assert min(counts) >= 0.85 * max(counts) >= CAPACITY * STEP_S
+
+
 def test_rate_returns_soon_after_a_loss_of_capacity_has_ended():
     with create_cell(load=2) as cell:
         cell.run_for(3 * STEP_S)

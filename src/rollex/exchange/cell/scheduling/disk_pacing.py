@@ -1,8 +1,11 @@
 """Paces leases at the rate at which checkpoints release space, once `disk_limit_mb` is reached.
 
 Space returns some steps after its lease. Without a pace it returns in the bursts in which it was
-taken, so full and empty steps alternate for ever (journal/intake-budget.md).
+taken, so full and empty steps alternate for ever. By Little's law, the rate that just fills the
+space is its size over a sample's lifetime (journal/bug-422-disk-pace-swings.md).
 """
+
+from bisect import bisect_left
 
 from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.retention.disk_space import (
@@ -10,13 +13,11 @@ from rollex.exchange.cell.retention.disk_space import (
     estimate_sealed_bytes,
     estimate_spare_bytes,
     estimate_step_bytes,
+    get_blob_limit_bytes,
 )
-from rollex.exchange.cell.scheduling.state import DiskPace
 from rollex.exchange.cell.scheduling.task_limit import count_active_tasks
 from rollex.exchange.cell.state import CellState
 
-# The first rate assumes that a sample takes its space for this many lease durations and steps.
-_LEASE_DURATION_COUNT, _STEP_COUNT = 2, 2
 # With space for fewer minimal steps, the open step's own exemption grants most leases.
 _MIN_STEP_COUNT = 3
 _MIN_PACED_LEASE_COUNT = 256
@@ -24,14 +25,19 @@ _MIN_PACED_LEASE_COUNT = 256
 _BURST_STEP_SHARE = 0.1
 # The share of the space that should be free before a checkpoint, since steps vary.
 _FREE_SHARE = 0.02
-_MAX_DECREASE, _MAX_INCREASE, _MIN_INCREASE_GAIN = 0.3, 0.4, 0.5
+# The times of this many leases are recorded while the space is filled once.
+_LEASE_TIME_COUNT = 64
+# A delayed checkpoint lengthens several lifetimes, so the pace follows the third shortest of these.
+_LIFETIME_COUNT, _LIFETIME_INDEX = 8, 2
+# So little space holds too few leases for a measurement.
+_MIN_USED_SHARE = 1 / 16
 
 
 def is_disk_pace_exceeded(state: CellState) -> bool:
     """Neither the tasks of a minimal step nor a few leases are paced."""
     pace, settings = state.scheduling.disk_pace, state.settings
     return (
-        pace is not None
+        pace.leases_per_ms > 0
         and state.last_sample_id >= pace.max_sample_id
         and state.state_counts[LEASED] >= _MIN_PACED_LEASE_COUNT
         and count_active_tasks(state) >= settings.min_batch_samples / state.cell_count
@@ -40,50 +46,61 @@ def is_disk_pace_exceeded(state: CellState) -> bool:
 
 def update_disk_pace(state: CellState) -> None:
     """A period lasts from one checkpoint to the next. It is paced if the last one was limited."""
-    scheduling, size = state.scheduling, state.retention.mean_payload_size
-    if not (state.settings.retention.disk_limit_mb and size):
-        scheduling.disk_pace = None
+    pace, size = state.scheduling.disk_pace, state.retention.mean_payload_size
+    if not state.settings.retention.disk_limit_mb:
+        pace.leases_per_ms = 0.0
         return
-    if scheduling.disk_limited_checkpoint not in (None, state.checkpoint_version):
-        scheduling.disk_pace, scheduling.disk_limited_checkpoint = _compute_next_pace(state), None
-    if (pace := scheduling.disk_pace) and pace.checkpoint_version != state.checkpoint_version:
-        scheduling.disk_pace = pace = None
+    _record_lease_time(state)
+    if not size:
+        return
     free_count = count_free_bytes(state) / size
-    if free_count <= 0 or is_disk_pace_exceeded(state):
-        scheduling.disk_limited_checkpoint = state.checkpoint_version
-    if pace is None:
-        return
+    if pace.checkpoint_version != state.checkpoint_version:
+        rate = _measure_sustainable_rate(state, free_count)
+        if not pace.leases_per_ms:
+            pace.max_sample_id = float(state.last_sample_id)
+        pace.leases_per_ms = rate if pace.is_limited else 0.0
+        pace.checkpoint_version, pace.is_limited = state.checkpoint_version, False
+    pace.is_limited |= free_count <= 0 or is_disk_pace_exceeded(state)
     earned_count = pace.leases_per_ms * (state.time_ms - pace.updated_at_ms)
-    pace.updated_at_ms, pace.min_free_count = state.time_ms, min(pace.min_free_count, free_count)
-    burst_count = _BURST_STEP_SHARE * scheduling.step_duration_ms * pace.leases_per_ms
+    pace.updated_at_ms = state.time_ms
+    burst_count = _BURST_STEP_SHARE * state.scheduling.step_duration_ms * pace.leases_per_ms
     credit = max(pace.max_sample_id - state.last_sample_id, -burst_count) + earned_count
-    if free_count <= 0:
-        pace.missed_count += max(0.0, credit - burst_count)
     pace.max_sample_id = state.last_sample_id + min(credit, max(burst_count, earned_count))
 
 
-def _compute_next_pace(state: CellState) -> DiskPace | None:
-    """Raise the rate if space was left before this checkpoint, and lower it if space was missing.
+def _record_lease_time(state: CellState) -> None:
+    times_ms, sample_id = state.scheduling.disk_pace.lease_times_ms, state.last_sample_id
+    if times_ms and times_ms[-1][0] == sample_id:
+        times_ms.pop()
+    elif times_ms:
+        leased_bytes = (sample_id - times_ms[-1][0]) * state.retention.mean_payload_size
+        if leased_bytes * _LEASE_TIME_COUNT < get_blob_limit_bytes(state.settings):
+            return
+    times_ms[:] = [*times_ms[-_LEASE_TIME_COUNT:], (sample_id, state.time_ms)]
 
-    A change takes full effect only after a sample's lifetime, so a period corrects only its share.
-    """
-    scheduling, now_ms = state.scheduling, state.time_ms
+
+def _measure_sustainable_rate(state: CellState, free_count: float) -> float:
+    """Call at a checkpoint, before it has released any space. Return 0 if no pace is needed."""
+    pace = state.scheduling.disk_pace
     size_bytes = estimate_spare_bytes(state) + estimate_sealed_bytes(state)
     sample_count = (size_bytes + estimate_step_bytes(state)) / state.retention.mean_payload_size
-    if sample_count < _MIN_STEP_COUNT * state.settings.min_batch_samples / state.cell_count:
-        return None
-    if (pace := scheduling.disk_pace) is None:
-        step_ms = max(1, min(scheduling.step_duration_ms, scheduling.training_ms))
-        lifetime_ms = _LEASE_DURATION_COUNT * scheduling.mean_lease_ms + _STEP_COUNT * step_ms
-        rate, max_sample_id = sample_count / lifetime_ms, float(state.last_sample_id)
-    else:
-        period_share = min(1.0, pace.leases_per_ms * (now_ms - pace.started_at_ms) / sample_count)
-        error = (max(0.0, pace.min_free_count) - pace.missed_count) / sample_count - _FREE_SHARE
-        change = period_share * max(error, -_MAX_DECREASE)
-        if error > 0:
-            # The rate that would fill the space is 1 / (1 - error) times this one.
-            gain = min(1.0, max(_MIN_INCREASE_GAIN, period_share))
-            change = min(gain * error / max(1 - error, _FREE_SHARE), _MAX_INCREASE)
-        rate = pace.leases_per_ms * (1 + change)
-        max_sample_id = pace.max_sample_id
-    return DiskPace(rate, max_sample_id, state.checkpoint_version, now_ms, now_ms, sample_count)
+    min_count = _MIN_STEP_COUNT * state.settings.min_batch_samples / state.cell_count
+    used_count = sample_count - free_count
+    if sample_count < min_count or used_count < _MIN_USED_SHARE * sample_count:
+        return 0.0
+    lifetime_ms = max(1.0, state.time_ms - _estimate_lease_time_ms(state, used_count))
+    lifetimes_ms = pace.lifetimes_ms = [*pace.lifetimes_ms[1 - _LIFETIME_COUNT :], lifetime_ms]
+    index = min(_LIFETIME_INDEX, len(lifetimes_ms) // 2)
+    return (1 - _FREE_SHARE) * sample_count / sorted(lifetimes_ms)[index]
+
+
+def _estimate_lease_time_ms(state: CellState, later_count: float) -> float:
+    """Return the time of the lease that `later_count` others have followed."""
+    sample_id = state.last_sample_id - later_count
+    times_ms = [
+        *state.scheduling.disk_pace.lease_times_ms,
+        (state.last_sample_id + 1, state.time_ms),
+    ]
+    index = max(1, bisect_left(times_ms, (sample_id,)))
+    (first_id, first_ms), (last_id, last_ms) = times_ms[index - 1 : index + 1]
+    return first_ms + (last_ms - first_ms) * max(0.0, sample_id - first_id) / (last_id - first_id)

@@ -76,7 +76,7 @@ def find_slow_stage(state: CellState) -> IntakeStage | None:
     is_lasting = budget.spent_at_ms - budget.started_at_ms >= _MIN_REPORTED_MS
     if budget.max_sample_id is not None and is_recent and is_lasting:
         return budget.stage
-    return None if state.scheduling.disk_pace is None else IntakeStage.DISK_LIMIT
+    return IntakeStage.DISK_LIMIT if state.scheduling.disk_pace.leases_per_ms else None
 
 
 def is_delayed_by_intake(state: CellState, sample: Sample) -> bool:

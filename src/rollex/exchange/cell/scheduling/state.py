@@ -186,18 +186,20 @@ class IntakeBudget(Struct):
     checksum_time_ms: int = 0
 
 
-class DiskPace(Struct, gc=False):
-    """See `disk_pacing.py`. Each checkpoint starts a new one."""
+class DiskPace(Struct):
+    """See `disk_pacing.py`."""
 
-    leases_per_ms: float
-    # No group opens once `last_sample_id` has reached this.
-    max_sample_id: float
-    checkpoint_version: int
-    started_at_ms: int
-    updated_at_ms: int
-    # The least free space, in samples, and the credit that was lost while there was none.
-    min_free_count: float
-    missed_count: float = 0.0
+    # 0 while leases are not paced. Otherwise no group opens beyond `max_sample_id`.
+    leases_per_ms: float = 0.0
+    max_sample_id: float = 0.0
+    updated_at_ms: int = 0
+    # The last checkpoint, and whether the pace or the disk limit has refused leases since.
+    checkpoint_version: int = 0
+    is_limited: bool = False
+    # Evenly spaced values of `last_sample_id`, each with the time at which it was reached.
+    lease_times_ms: list[tuple[int, int]] = []
+    # At each recent checkpoint, for how long the leases had lasted that then took space.
+    lifetimes_ms: list[float] = []
 
 
 class RecentValues(Struct, array_like=True):
@@ -287,6 +289,4 @@ class SchedulingState(Struct):
     initial_unsealed_count: int = 0
     # When a session with a delivery credit last took a reopened task, if one has.
     last_retry_at_ms: int | None = None
-    disk_pace: DiskPace | None = None
-    # The checkpoint since which that pace or the disk limit has refused leases, if either has.
-    disk_limited_checkpoint: int | None = None
+    disk_pace: DiskPace = field(default_factory=DiskPace)
