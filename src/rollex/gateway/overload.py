@@ -28,8 +28,8 @@ RETRY_AFTER_S = 30
 WINDOW_S = 5.0
 _SAMPLE_INTERVAL_S = 0.1
 # A process is slow while its reveals take this much longer than twice the cell's, and it has a lag
-# or a backlog. Without those it may only be far from the ledger.
-_SLOW_MARGIN_S, _SLOW_LAG_S, _SLOW_WAIT_S = 0.1, 0.005, 0.1
+# or a backlog. Without those it may only be far from the ledger, which explains up to the last.
+_SLOW_MARGIN_S, _SLOW_LAG_S, _SLOW_WAIT_S, _DISTANCE_MARGIN_S = 0.1, 0.005, 0.1, 2.0
 # At a greater apply delay, the reveal window causes the backlog, and moves only load the ledger.
 _MAX_APPLY_DELAY_S = 0.15
 # After this many more slow measurements than others, it keeps this share of its workers.
@@ -47,11 +47,9 @@ class SlownessDetector:
     def record_measurement(
         self, delay: IntakeDelay, lag_s: float, cell_latency_s: float, apply_delay_s: float
     ) -> None:
-        is_slow = (
-            (lag_s > _SLOW_LAG_S or delay.wait_ms / 1000 > _SLOW_WAIT_S)
-            and delay.latency_ms / 1000 > 2 * cell_latency_s + _SLOW_MARGIN_S
-            and apply_delay_s < _MAX_APPLY_DELAY_S
-        )
+        is_loaded = lag_s > _SLOW_LAG_S or delay.wait_ms / 1000 > _SLOW_WAIT_S
+        max_latency_s = 2 * cell_latency_s + (_SLOW_MARGIN_S if is_loaded else _DISTANCE_MARGIN_S)
+        is_slow = delay.latency_ms / 1000 > max_latency_s and apply_delay_s < _MAX_APPLY_DELAY_S
         self._score = min(max(0, self._score + (1 if is_slow else -1)), _SLOW_MEASUREMENT_COUNT)
 
     def take_verdict(self) -> bool:
@@ -92,7 +90,8 @@ def compute_worker_limit(
     """Return the limit that follows `limit`. It is infinite until the first overload."""
     factor = math.sqrt(_TARGET_LAG_S / lag_s) if lag_s > 0 else math.inf
     if lag_s > MAX_LAG_S:
-        return max(MIN_WORKER_LIMIT, worker_count * max(factor, _MIN_LIMIT_FACTOR))
-    if is_slow:
-        return max(MIN_WORKER_LIMIT, worker_count * _SLOW_LIMIT_FACTOR)
-    return limit * min(max(factor, 1.0), _MAX_LIMIT_FACTOR)
+        limit = max(MIN_WORKER_LIMIT, worker_count * max(factor, _MIN_LIMIT_FACTOR))
+    else:
+        limit *= min(max(factor, 1.0), _MAX_LIMIT_FACTOR)
+    # However few the workers are, another gateway serves them sooner.
+    return min(limit, max(1, worker_count) * _SLOW_LIMIT_FACTOR) if is_slow else limit

@@ -325,11 +325,11 @@ class _Gateway:
                 "its %d workers; add gateways or gateway processes",
                 lag_s,
                 ", and other processes acknowledge much sooner" if is_slow else "",
-                math.ceil(limit),
+                int(limit),
                 count,
             )
             workers = sorted(self._attached.items(), key=lambda item: -item[1].value)
-            for channel, _ in workers[math.ceil(limit) :]:
+            for channel, _ in workers[int(limit) :]:
                 _refuse_excess_worker(channel)
 
     async def _close_idle_connections(self) -> None:

@@ -34,6 +34,14 @@ _BACKOFF_RESET_S = 600.0
 MAX_REBALANCING_REQUEST_AGE_S = 0.5
 # Requests that are still unanswered after this long are repeated on the new connection.
 DRAIN_TIMEOUT_S = 2.0
+# A worker leaves once requests over this age have added up to a time in this range. That time also
+# falls at this rate. A prompt pong excuses the link, and the gateway handles delays behind it.
+LATE_REQUEST_AGE_S, LATE_TIME_RANGE_S, _LATE_TIME_DECAY_RATE = 2.0, (45.0, 135.0), 0.25
+MAX_PROMPT_PONG_DELAY_S = 1.0
+# One long upload or outage is no slow gateway.
+_MAX_LATE_TIME_PER_REQUEST_S = 20.0
+# For this long only a failover returns to that gateway, which bounds the moves on a slow own link.
+SLOW_GATEWAY_MEMORY_S = 1800.0
 _DRAIN_POLL_INTERVAL_S = 0.01
 _DOWNLOAD_POLL_INTERVAL_S = 0.25
 
@@ -52,6 +60,8 @@ class MoveReason(IntEnum):
 
     # A gateway of a higher rank may be available.
     REBALANCING = auto()
+    # The gateway's answers are late, even to pings.
+    SLOWNESS = auto()
     # The gateway answers, but cannot reach the ledger.
     OUTAGE = auto()
     # The gateway does not answer pings.
@@ -80,9 +90,32 @@ class Reconnection(NamedTuple):
     max_delay_s: float
 
 
+class _Lateness:
+    """For how long one connection has recently had late requests."""
+
+    def __init__(self, now: float) -> None:
+        self.is_link_fast = False
+        self._late_s, self._updated_at, self._counted_until = 0.0, now, now
+        # The last late request, and up to what it may raise `_late_s`.
+        self._request_time, self._max_late_s = math.inf, 0.0
+
+    def update_time_s(self, now: float, oldest_request_time: float) -> float:
+        self._late_s = max(0.0, self._late_s - _LATE_TIME_DECAY_RATE * (now - self._updated_at))
+        self._updated_at = now
+        if now - oldest_request_time > LATE_REQUEST_AGE_S:
+            if oldest_request_time != self._request_time:
+                self._request_time = oldest_request_time
+                self._max_late_s = self._late_s + _MAX_LATE_TIME_PER_REQUEST_S
+            if not self.is_link_fast:
+                added_s = now - max(oldest_request_time, self._counted_until)
+                self._late_s = min(self._late_s + added_s, self._max_late_s)
+            self._counted_until = now
+        return self._late_s
+
+
 class GatewayPolicy:
     def __init__(self, invite_urls: Sequence[str], random: Random) -> None:
-        self.ranking = GatewayRanking(invite_urls, random.randbytes(16))
+        self.ranking = GatewayRanking(invite_urls, salt := random.randbytes(16))
         self.timeouts = GatewayTimeouts()
         self.phase = Phase.DISCONNECTED
         self.target_url = ""
@@ -95,6 +128,10 @@ class GatewayPolicy:
         self._is_connection_dead = False
         self._drain_started_at = 0.0
         self._blocked_until: dict[str, float] = {}
+        self._slow_until: dict[str, float] = {}
+        self._lateness = _Lateness(0.0)
+        # From the salt, so that the workers of one gateway leave gradually.
+        self._max_late_s = Random(salt).uniform(*LATE_TIME_RANGE_S)
         self._granted_at = self._rebalancing_scheduled_at = -math.inf
         self._failing_since = math.inf
         self._short_backoff = Backoff(0.1, MAX_SHORT_OUTAGE_DELAY_S, random)
@@ -105,6 +142,7 @@ class GatewayPolicy:
     def handle_connect(self, now: float) -> None:
         """Call when a connection to `ranking.current_url` comes into use."""
         self.phase, self._due_times, self._is_connection_dead = Phase.CONNECTED, {}, False
+        self._lateness = _Lateness(now)
         self._schedule_rebalancing(now)
 
     def handle_gateway_list(self, now: float, urls: Sequence[str]) -> None:
@@ -122,6 +160,10 @@ class GatewayPolicy:
         self._granted_at, self._failing_since = now, math.inf
         self._short_backoff.reset()
         self._long_backoff.reset()
+
+    def handle_pong(self, delay_s: float) -> None:
+        """`delay_s` excludes the time in which the ping waited behind this worker's uploads."""
+        self._lateness.is_link_fast = delay_s < MAX_PROMPT_PONG_DELAY_S
 
     def handle_reachability(self, now: float, is_ledger_reachable: bool) -> None:
         if is_ledger_reachable:
@@ -168,6 +210,12 @@ class GatewayPolicy:
         self, now: float, oldest_request_time: float, is_downloading: bool
     ) -> Action | None:
         """Call until it returns None. `oldest_request_time` is infinity without a request."""
+        late_s = self._lateness.update_time_s(
+            now, math.inf if is_downloading else oldest_request_time
+        )
+        if late_s > self._max_late_s:
+            self._lateness = _Lateness(now)
+            self._due_times.setdefault(MoveReason.SLOWNESS, now)
         match self.phase:
             case Phase.CONNECTED if self._is_connection_dead:
                 return self._close_connection()
@@ -178,7 +226,7 @@ class GatewayPolicy:
                 return Action.ABORT
             case Phase.DIALED if not self._is_target_connected:
                 return self._dial_next_url(now)
-            case Phase.DIALED if self._move_reason is MoveReason.REBALANCING:
+            case Phase.DIALED if self._move_reason <= MoveReason.SLOWNESS:
                 self.phase, self._drain_started_at = Phase.DRAINING, now
                 return Action.DRAIN
             case Phase.DIALED:
@@ -219,6 +267,10 @@ class GatewayPolicy:
             urls = self.ranking.list_preferred_urls()
         else:
             urls = []
+        if reason is MoveReason.SLOWNESS:
+            self._slow_until[self.ranking.current_url] = now + SLOW_GATEWAY_MEMORY_S
+        if reason <= MoveReason.SLOWNESS:
+            urls = [url for url in urls if self._slow_until.get(url, now) <= now]
         self._untried_urls = [url for url in urls if self._blocked_until.get(url, now) <= now]
         return self._dial_next_url(now)
 

@@ -136,6 +136,7 @@ class Session:
     def record_ping_time(self, round_trip_s: float, unconfirmed_bytes: int) -> None:
         transfer_s = self._estimate_transfer_s(unconfirmed_bytes)
         self._timeouts.record_pong_delay(time.monotonic(), round_trip_s - transfer_s)
+        self._policy.handle_pong(round_trip_s - transfer_s + self._round_trip_s)
 
     def handle_pong(self, channel: Channel) -> None:
         self._report_reachability(channel.outage_started_at is None)

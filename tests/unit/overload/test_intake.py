@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from unittest.mock import AsyncMock, Mock
 
@@ -13,6 +14,7 @@ from rollex.consensus.log import Entry
 from rollex.gateway.budgets import MessageBudget
 from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.intake import REPEAT, IntakeQueue
+from rollex.gateway.overload import SlownessDetector, compute_worker_limit
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.replica import applier
 from rollex.protocol.commands import Tick
@@ -20,10 +22,10 @@ from rollex.protocol.envelopes import Envelope
 from rollex.protocol.errors import Reason
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Demand, Refusal, Reservation
+from rollex.protocol.operations import IntakeDelay, IntakeStage
 from rollex.protocol.segments import Segment
-from rollex.worker.gateway_policy import Action
+from rollex.worker.gateway_policy import SLOW_GATEWAY_MEMORY_S, Action
 from rollex.worker.reservations import Horizon, Reserver
-from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until
 from tests.unit.gateway.test_demands import create_mock_updater
 from tests.unit.worker.test_gateway_policy import Host
@@ -161,7 +163,6 @@ def test_worker_extends_only_the_leases_that_are_nearly_due():
     assert [each.sample_id for each in reserver.list_requests()] == [1]
 
 
-@mark_known_issue("only a gateway that measures its own delay sends its workers away")
 def test_worker_leaves_a_gateway_that_answers_every_request_late():
     host, actions = Host(), []
     for _ in range(60):
@@ -169,3 +170,47 @@ def test_worker_leaves_a_gateway_that_answers_every_request_late():
         actions += host.report_silence(0)
         host.policy.handle_grant(host.now)
     assert Action.DIAL in actions
+
+
+def run_late_requests(host, duration_s, pong_delay_s):
+    """Every request takes 9 s. Return the gateways to which the worker has moved."""
+    urls = []
+    for _ in range(duration_s // 9):
+        host.oldest_request_time, host.now = host.now, host.now + 9
+        host.policy.handle_pong(pong_delay_s)
+        if host.take_actions() == [Action.DIAL]:
+            assert host.finish_dial(True) == [Action.DRAIN]
+            host.oldest_request_time = math.inf
+            assert host.take_actions() == [Action.CLOSE]
+            assert host.report_disconnect() is None
+            host.policy.handle_connect(host.now)
+            urls.append(host.policy.ranking.current_url)
+    return urls
+
+
+def test_worker_stays_if_prompt_pongs_show_that_the_delay_is_not_on_the_link():
+    assert run_late_requests(Host(), 1000, pong_delay_s=0.05) == []
+
+
+def test_worker_whose_own_link_is_slow_tries_each_gateway_once():
+    host = Host()
+    assert run_late_requests(host, 1500, pong_delay_s=3) == host.urls[1:]
+
+
+def test_rebalancing_returns_to_a_slow_gateway_only_much_later():
+    host = Host()
+    while not run_late_requests(host, 9, pong_delay_s=3):
+        assert host.now < 300
+    while not host.advance_to_deadline():
+        pass
+    assert SLOW_GATEWAY_MEMORY_S < host.now < 2 * SLOW_GATEWAY_MEMORY_S
+    assert host.policy.target_url == host.urls[0]
+
+
+@pytest.mark.parametrize("worker_count", [0, 1, 20])
+def test_slow_process_sends_away_even_its_few_workers(worker_count):
+    detector, limit = SlownessDetector(), math.inf
+    for _ in range(10):
+        detector.record_measurement(IntakeDelay(9000, 0, IntakeStage.STORES), 0, 0.05, 0)
+    limit = compute_worker_limit(limit, worker_count, 0, is_slow=detector.take_verdict())
+    assert 0 < limit < max(1, worker_count)
