@@ -3,11 +3,16 @@
 import logging
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.ledger.replica import applier, quarantine, snapshots
+from rollex.ledger.replica.applier_client import ApplierClient
 from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.divergence import ChecksumComparison
 from rollex.ledger.replica.peers import Peers
+from rollex.protocol.commands import CreateInvite
 from rollex.storage.disk import Disk
+from rollex.storage.snapshot_files import SnapshotFiles
 from tests.support.replicas import TIMEOUT_S
 from tests.support.stores import NODE_INDEXES
 from tests.support.waiting import wait_until
@@ -56,6 +61,43 @@ async def test_leader_restarts_from_a_copied_snapshot(ledger, leader_forks, monk
     restarted = await ledger.wait_for_status(leader_index, bool)
     assert restarted.snapshot_index >= status.snapshot_index
     await ledger.check_invites()
+
+
+@pytest.mark.parametrize("faulty_count", [1, 2])
+async def test_wrong_record_of_a_follower_never_reaches_the_leaders_snapshot(
+    ledger, leader_forks, monkeypatch, faulty_count
+):
+    """The checksums agree, as until the record's window is compared in a large state."""
+    monkeypatch.setattr(snapshots, "MAX_SNAPSHOT_DEFERRAL", 10**6)
+    leader_index, *follower_indexes = await ledger.list_nodes()
+    send_job, write_snapshot, stored = ApplierClient.send_job, SnapshotFiles.write_snapshot, []
+
+    def send_altered_job(client, job):
+        if (node_index := int(client._process.args[4])) in follower_indexes[:faulty_count]:
+            label = b"wrong label %d" % node_index
+            job.entries = [
+                replace(entry, command=entry.command.replace(b"correct label", label))
+                for entry in job.entries
+            ]
+        send_job(client, job)
+
+    def record_snapshot(files, index, chunks):
+        chunks = list(chunks)
+        if files.get_path(index).parent == ledger.options[leader_index].directory:
+            stored.append(b"".join(chunks))
+        return write_snapshot(files, index, chunks)
+
+    def confirm_own_checksums(comparison, _peer_checksums):
+        comparison.confirmed_index = max(comparison.own_checksums, default=0)
+
+    monkeypatch.setattr(ApplierClient, "send_job", send_altered_job)
+    monkeypatch.setattr(SnapshotFiles, "write_snapshot", record_snapshot)
+    monkeypatch.setattr(ChecksumComparison, "compare_with_peers", confirm_own_checksums)
+    await ledger.client.submit(CreateInvite(bytes(32), "correct label"), timeout_s=TIMEOUT_S)
+    await ledger.write_invites(100)
+    await wait_until(lambda: any(b" label" in data for data in stored), TIMEOUT_S)
+    assert not any(b"wrong label" in data for data in stored)
+    assert leader_forks
 
 
 async def test_leader_forks_while_no_checksum_confirms_a_snapshot(

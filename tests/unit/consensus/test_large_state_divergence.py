@@ -1,4 +1,4 @@
-"""The checksums that let a leader copy a follower's snapshot must cover all of that state."""
+"""The checksums that let a lagging follower copy a snapshot must cover all of that state."""
 
 from rollex.exchange.checksums import compute_state_checksum
 from rollex.exchange.machine import Exchange
@@ -23,7 +23,7 @@ def test_state_with_a_flipped_bit_in_one_record_is_not_confirmed():
     assert comparison.disputed_index is not None
 
 
-@mark_known_issue("one later checksum confirms a snapshot, although it covers one window")
+@mark_known_issue("for a lagging follower, one later checksum confirms a snapshot")
 def test_snapshot_with_a_flipped_bit_is_not_confirmed_before_its_record_is_compared():
     comparison, snapshot_index = ChecksumComparison(), 1
     own_checksums = compute_checksums(changed_index=BLOB_COUNT // 2)

@@ -1,6 +1,5 @@
 """Faults while a leader copies a follower's snapshot."""
 
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -10,14 +9,14 @@ from msgspec.structs import replace
 from rollex.consensus.log import Entry, Snapshot
 from rollex.consensus.messages import SnapshotChunk
 from rollex.ledger.replica import snapshots
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.envelopes import decode_log_entry
 from rollex.protocol.errors import UnavailableError
 from rollex.storage.disk import Disk
 from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
 from tests.unit.consensus.test_pacing import create_leader
 
 LAST_INDEX = 20
-# By node index. Node 1 has the newer snapshot.
-SNAPSHOT_INDEXES = {1: 15, 2: 10}
 
 
 def build_chunks(node_index):
@@ -28,23 +27,21 @@ class Followers:
     """Replaces `Peers`. `alter_reply` gets the description of node 1's snapshot with chunk 1."""
 
     def __init__(self, log, alter_reply):
-        self._snapshots = {
-            node_index: replace(log.describe_snapshot(index), chunk_count=2)
-            for node_index, index in SNAPSHOT_INDEXES.items()
-        }
+        self.fetched_chunks = []
+        self._snapshot = replace(log.describe_snapshot(LAST_INDEX), chunk_count=2)
         self._alter_reply = alter_reply
 
-    async def list_statuses(self, _timeout_s):
-        return [
-            SimpleNamespace(node_index=node_index, snapshot_index=index)
-            for node_index, index in SNAPSHOT_INDEXES.items()
-        ]
+    async def request_snapshots(self, index, _timeout_s):
+        assert index == LAST_INDEX
+        return [list(map(compute_digest, build_chunks(0)))] * 2
 
     async def fetch_snapshot_chunk(self, node_index, chunk_index, _allows_unconfirmed):
-        snapshot = self._snapshots[node_index]
+        self.fetched_chunks.append((node_index, chunk_index))
+        snapshot = self._snapshot
         if (node_index, chunk_index) == (1, 1):
             snapshot = self._alter_reply(snapshot)
-        return snapshot, build_chunks(node_index)[chunk_index]
+        # None stands for the right description with other bytes.
+        return snapshot or self._snapshot, build_chunks(snapshot is None)[chunk_index]
 
 
 @pytest.fixture
@@ -61,10 +58,11 @@ def core(monkeypatch):
 
 async def update_snapshot(core, directory, alter_reply):
     files, peers = SnapshotFiles(directory, Disk()), Followers(core.node.state.log, alter_reply)
-    await snapshots.Snapshots(
-        core, files, None, peers, None, core.count_log_bytes()
-    )._update_snapshot()
-    return files
+    leader_snapshots = snapshots.Snapshots(core, files, None, peers, None, core.count_log_bytes())
+    # The first call requests the followers' snapshots, and the second copies one.
+    for _ in range(2):
+        await leader_snapshots._update_snapshot()
+    return files, peers.fetched_chunks
 
 
 def drop_connection(_snapshot):
@@ -78,16 +76,18 @@ def drop_connection(_snapshot):
         (drop_connection, 2),
         (lambda snapshot: replace(snapshot, index=snapshot.index + 1), 2),
         (lambda snapshot: replace(snapshot, term=snapshot.term + 1), 2),
+        (lambda _snapshot: None, 2),
     ],
-    ids=["no fault", "connection lost", "newer snapshot", "snapshot of another log"],
+    ids=["no fault", "connection lost", "newer snapshot", "snapshot of another log", "other bytes"],
 )
 async def test_copy_has_the_chunks_of_one_snapshot(
     core, tmp_path, alter_reply, expected_node_index
 ):
-    files = await update_snapshot(core, tmp_path, alter_reply)
+    files, fetched_chunks = await update_snapshot(core, tmp_path, alter_reply)
     snapshot = core.node.state.log.snapshot
-    assert snapshot.index == SNAPSHOT_INDEXES[expected_node_index]
-    assert files.read_chunks(snapshot) == build_chunks(expected_node_index)
+    assert snapshot.index == LAST_INDEX
+    assert fetched_chunks[-2:] == [(expected_node_index, 0), (expected_node_index, 1)]
+    assert files.read_chunks(snapshot) == build_chunks(0)
 
 
 async def test_deposed_leader_receives_a_snapshot_during_its_copy(core, tmp_path):
@@ -102,6 +102,12 @@ async def test_deposed_leader_receives_a_snapshot_during_its_copy(core, tmp_path
     await update_snapshot(core, tmp_path, depose_leader)
     assert core.node.state.log.snapshot == received
     assert not list(tmp_path.iterdir())
+
+
+async def test_ticks_do_not_report_the_lag_that_requested_snapshots_cause(core, tmp_path):
+    await update_snapshot(core, tmp_path, lambda snapshot: snapshot)
+    leader = Mock(is_time_paused=False, follower_apply_lag_ms=2500)
+    assert decode_log_entry(core._encode_tick(leader)).command.follower_delay_ms == 0
 
 
 async def test_early_snapshot_waits_while_a_peer_copies_the_current_one(

@@ -47,6 +47,8 @@ class Method(IntEnum):
     START_EMPTY = 15
     # Takes a `WitnessReport`, and gives a `WitnessReply`.
     REPORT_COMMIT_POINTS = 16
+    # A follower takes its own snapshot at the given log index, and gives its chunks' digests.
+    TAKE_SNAPSHOT = 17
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.

@@ -48,6 +48,8 @@ class JobQueue:
         self.abandoned_cell_indexes: list[int] = []
         # The index that the state has after the jobs that were taken so far.
         self.sent_index = 0
+        # While it is set, no later entry enters a job.
+        self.stop_index: int | None = None
         self._state = state
         state.applied_time_ms = state.log.snapshot.time_ms
         # What the next job does besides applying entries.
@@ -192,20 +194,21 @@ class JobQueue:
 
     def _add_entries(self, calls: dict[int, Call] | None, *, is_due: bool) -> None:
         state, log, index = self._state, self._state.log, self.sent_index
+        end_index = state.commit_index
+        if self.stop_index is not None:
+            end_index = min(end_index, self.stop_index)
         # The state is below `base_index` from the arrival of a snapshot until `_add_snapshot`.
-        if not log.base_index <= index < state.commit_index:
+        if not log.base_index <= index < end_index:
             return
         if self._unreported_bytes >= state.config.max_unreported_bytes:
             return
-        is_full = log.count_bytes(index, state.commit_index) >= state.config.job_bytes
+        is_full = log.count_bytes(index, end_index) >= state.config.job_bytes
         if calls is None and not (is_due or is_full):
             return
         pending = self._get_next()
         pending.job.needs_results = calls is not None
         calls = calls or {}
-        for entry in log.get_entries(index + 1, state.config.job_bytes)[
-            : state.commit_index - index
-        ]:
+        for entry in log.get_entries(index + 1, state.config.job_bytes)[: end_index - index]:
             self.sent_index += 1
             call = calls.pop(self.sent_index, None)
             pending.job.entries.append(entry)

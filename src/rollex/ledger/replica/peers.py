@@ -30,6 +30,7 @@ T = TypeVar("T")
 _decoder: "msgspec.msgpack.Decoder[Message]" = msgspec.msgpack.Decoder(Message)
 _checksums_decoder = msgspec.msgpack.Decoder(tuple[int, Checksums])
 _chunk_decoder = msgspec.msgpack.Decoder(tuple[Snapshot, bytes])
+_digests_decoder = msgspec.msgpack.Decoder(list[bytes])
 _status_decoder = msgspec.msgpack.Decoder(NodeStatus)
 
 
@@ -105,6 +106,22 @@ class Peers:
         replies = await self._call_peers(Method.GET_CHECKSUMS, _checksums_decoder, CALL_TIMEOUT_S)
         self.round_trip_s = min((duration_s for _, duration_s in replies), default=None)
         return dict(reply for reply, _ in replies)
+
+    async def request_snapshots(self, index: int, timeout_s: float) -> list[list[bytes]]:
+        """Return the chunk digests of each peer that has taken a snapshot at `index`.
+
+        The requests precede all later Raft messages, so no peer has applied an entry after this
+        node's present commit index.
+        """
+        body, digests = msgspec.msgpack.encode(index), []
+        replies = [c.start_call(Method.TAKE_SNAPSHOT, body) for c in self._clients.values()]
+        try:
+            await asyncio.wait(replies, timeout=timeout_s)
+        finally:
+            for reply in replies:
+                if not reply.cancel() and reply.exception() is None:
+                    digests.append(decode_message(_digests_decoder, reply.result()))
+        return digests
 
     async def fetch_snapshot_chunk(
         self, peer_index: int, chunk_index: int, allows_unconfirmed: bool

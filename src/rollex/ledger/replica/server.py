@@ -270,6 +270,7 @@ class _Replica:
             Method.PEER_MESSAGE: self._handle_peer_message,
             Method.GET_CHECKSUMS: self._handle_get_checksums,
             Method.READ_SNAPSHOT_CHUNK: self._snapshots.handle_read_chunk,
+            Method.TAKE_SNAPSHOT: self._snapshots.handle_take_snapshot,
             Method.LIST_FILES: partial(files.handle_list_files, self._options.directory),
             Method.READ_FILE: partial(files.handle_read_file, self._options.directory),
             FEED_METHOD: self._handle_feed,

@@ -1,7 +1,8 @@
 """When a replica takes a snapshot. A forked child of the applier encodes the state.
 
 Copy-on-write then saturates an applier with a large state for seconds. Only the leader's delays
-clients, so a leader copies a follower's snapshot instead (journal/step-end.md).
+clients, so a leader copies a follower's snapshot instead (journal/step-end.md). It has both
+followers take one at the same index, and stores only bytes that both have produced.
 
 A follower whose applier lags copies a peer's, and skips the entries before it. That bounds its
 log and its store's garbage, while it goes on confirming entries.
@@ -11,7 +12,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent import futures
 
 import msgspec
@@ -28,6 +29,7 @@ from rollex.ledger.replica.applier_client import (
 )
 from rollex.ledger.replica.core import MAX_SNAPSHOT_DEFERRAL, ReplicaCore
 from rollex.ledger.replica.peers import CALL_TIMEOUT_S, Peers
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, UnavailableError
 from rollex.protocol.limits import Natural
@@ -61,7 +63,14 @@ _COPY_RETRY_INTERVAL_S = 1.0
 _COPY_TIMEOUT_S = 30.0
 _NEXT_CHUNK_TIMEOUT_S = (1 + _CHUNK_PAUSE_FACTOR) * CALL_TIMEOUT_S
 _PEER_POLL_INTERVAL_S = 1.0
+# After a requested snapshot, a follower's limits are this much higher, so that the leader's next
+# request comes before the follower's own snapshot is due.
+_REQUESTED_SNAPSHOT_SLACK = 2
+# Both followers lag after a requested snapshot, for up to this many times its duration. That is no
+# overload, so the leader does not report it.
+_FORK_LAG_DURATION_FACTOR = 5
 
+_index_decoder = msgspec.msgpack.Decoder(Natural)
 _chunk_request_decoder = msgspec.msgpack.Decoder(tuple[Natural, bool])
 _logger = logging.getLogger(__name__)
 
@@ -70,6 +79,16 @@ def _lacks_snapshot_source(leader: Leader) -> bool:
     """Whether a follower waits for the leader's snapshot, and no other can supply one."""
     lags_ms = [f.apply_lag_ms for f in leader.followers.values() if not f.is_silent]
     return min(lags_ms, default=0) >= SKIP_LAG_MS
+
+
+def _has_two_snapshot_sources(leader: Leader) -> bool:
+    return not any(f.is_silent or f.apply_lag_ms >= SKIP_LAG_MS for f in leader.followers.values())
+
+
+def _collect_digests(chunks: Iterable[bytes], digests: list[bytes]) -> Iterator[bytes]:
+    for chunk in chunks:
+        digests.append(compute_digest(chunk))
+        yield chunk
 
 
 class Snapshots:
@@ -97,6 +116,13 @@ class Snapshots:
         self._is_peer_lagging = False
         self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
         self._next_skip_at = self._served_until = 0.0
+        self._is_idle = False
+        # The leader's request for a snapshot at `jobs.stop_index`.
+        self._request: Request | None = None
+        self._slack_factor = 1
+        # The index and the chunk digests on which both followers have last agreed.
+        self._agreed_index, self._agreed_digests = 0, list[bytes]()
+        self._next_request_at = self._fork_lag_ends_at = self._request_duration_s = 0.0
 
     @property
     def snapshot_bytes(self) -> int:
@@ -127,9 +153,19 @@ class Snapshots:
         self._served_until = 0.0 if is_last_chunk else time.monotonic() + _NEXT_CHUNK_TIMEOUT_S
         request.reply(msgspec.msgpack.encode((snapshot, data)))
 
+    def handle_take_snapshot(self, request: Request) -> None:
+        index = decode_message(_index_decoder, request.body)
+        if not self._is_idle or self._request is not None:
+            raise RefusedError(Reason.UNAVAILABLE, "another snapshot is in progress")
+        self._request, self._core.jobs.stop_index = request, index
+
     async def run(self) -> None:
         while True:
+            self._is_idle = True
             await asyncio.sleep(POLL_INTERVAL_S)
+            self._is_idle = False
+            if time.monotonic() >= self._fork_lag_ends_at:
+                self._core.max_follower_lag_ms = None
             try:
                 await self._update_snapshot()
             except (ChildProcessError, TimeoutError) as error:
@@ -160,6 +196,9 @@ class Snapshots:
 
     async def _update_snapshot(self) -> None:
         core, leader = self._core, self._core.node.leader
+        if self._request is not None:
+            await self._take_requested_snapshot(self._request)
+            return
         if self._corrupt_snapshot == self._state.log.snapshot:
             if core.is_snapshot_due(0):
                 await self._fork_snapshot()
@@ -168,12 +207,13 @@ class Snapshots:
         if await self._skip_entries() or (leader is None and core.is_applier_stalled):
             return
         # In proportion to the snapshot's size, which bounds write amplification.
-        due_bytes = limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
+        slack_factor = self._slack_factor if leader is None else 1
+        due_bytes = limit_bytes = slack_factor * max(self._min_interval_bytes, self.snapshot_bytes)
         # A new snapshot would restart a peer's copy of the current one.
         is_sending = leader is not None and leader.is_sending_snapshot
         is_sending |= time.monotonic() < self._served_until
         is_catching_up = core.jobs.backlog_bytes > EARLY_SNAPSHOT_LOG_BYTES
-        if not (is_sending or is_catching_up) and self._is_early_snapshot_cheap():
+        if not (is_sending or is_catching_up) and self._is_early_snapshot_cheap(slack_factor):
             due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
         if not core.is_snapshot_due(due_bytes):
             return
@@ -183,44 +223,95 @@ class Snapshots:
             await self._fork_snapshot()
             return
         started_at = time.monotonic()
-        if await self._copy_snapshot():
+        if await self._copy_snapshot() or await self._request_snapshots(leader):
             return
-        is_overdue = core.count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * limit_bytes
+        # Without two followers, the deferral only spreads the cost of a fork.
+        base_bytes = limit_bytes if _has_two_snapshot_sources(leader) else self.snapshot_bytes
+        is_overdue = core.count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * base_bytes
         if is_overdue and core.is_snapshot_due(limit_bytes):
             await self._fork_snapshot()
         else:
             await asyncio.sleep(max(_COPY_RETRY_INTERVAL_S, time.monotonic() - started_at))
 
-    def _is_early_snapshot_cheap(self) -> bool:
-        pause_s = (time.monotonic() - self._stored_at) / self._pause_factor
+    def _is_early_snapshot_cheap(self, slack_factor: int) -> bool:
         is_needed = self._is_peer_lagging
+        pause_s = (time.monotonic() - self._stored_at) / self._pause_factor
+        pause_s /= 1 if is_needed else slack_factor
         max_share = MAX_NEEDED_SNAPSHOT_TIME_SHARE if is_needed else MAX_EARLY_SNAPSHOT_TIME_SHARE
         return pause_s >= max(MIN_EARLY_SNAPSHOT_PAUSE_S, self._duration_s / max_share)
 
-    async def _fork_snapshot(self) -> None:
-        started_at = time.monotonic()
+    async def _fork_snapshot(self) -> list[bytes]:
+        """Return the digests of its chunks."""
+        started_at, digests = time.monotonic(), list[bytes]()
         chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe(self._timeout_s))
         snapshot, job = self._core.start_snapshot()
         self._applier.send_job(job)
-        await self._store_snapshot(snapshot, chunks, started_at)
+        await self._store_snapshot(snapshot, _collect_digests(chunks, digests), started_at)
+        return digests
+
+    async def _take_requested_snapshot(self, request: Request) -> None:
+        core, digests = self._core, list[bytes]()
+        index, deadline = core.jobs.stop_index or 0, time.monotonic() + SKIP_LAG_MS / 1000
+        try:
+            while core.jobs.sent_index < index and time.monotonic() < deadline:
+                await asyncio.sleep(POLL_INTERVAL_S / 10)
+            # No job is taken before the fork's.
+            core.jobs.stop_index = None
+            is_new = core.jobs.sent_index == index > self._state.log.snapshot.index
+            if is_new and core.node.leader is None and not core.is_state_disputed:
+                digests = await self._fork_snapshot()
+                self._slack_factor = _REQUESTED_SNAPSHOT_SLACK
+        finally:
+            self._request = None
+            if digests:
+                request.reply(msgspec.msgpack.encode(digests))
+            else:
+                request.refuse(RefusedError(Reason.UNAVAILABLE, f"no snapshot at index {index}"))
+
+    async def _request_snapshots(self, leader: Leader) -> bool:
+        """Have both followers take one at the same index. Return whether both have."""
+        core, started_at, index = self._core, time.monotonic(), self._state.log.last_index
+        is_possible = core.node.leader is leader and _has_two_snapshot_sources(leader)
+        if not is_possible or started_at < self._next_request_at:
+            return False
+        core.max_follower_lag_ms = leader.follower_apply_lag_ms
+        replies = await self._peers.request_snapshots(index, _COPY_TIMEOUT_S)
+        duration_s = self._request_duration_s = time.monotonic() - started_at
+        # This bounds the followers' forks while no copy succeeds.
+        pause_s = max(RETRY_INTERVAL_S, duration_s / MAX_NEEDED_SNAPSHOT_TIME_SHARE)
+        self._next_request_at = started_at + pause_s
+        if len(replies) < len(leader.followers):
+            return False
+        self._fork_lag_ends_at = started_at + _FORK_LAG_DURATION_FACTOR * duration_s
+        if replies[0] == replies[1]:
+            self._agreed_index, self._agreed_digests = index, replies[0]
+        else:
+            _logger.warning("the followers' snapshots at index %d differ", index)
+            if core.is_snapshot_due(0):
+                await self._fork_snapshot()
+        return True
 
     async def _copy_snapshot(self) -> bool:
-        """Store the followers' newest snapshot, and return whether that succeeded."""
-        statuses = await self._peers.list_statuses(CALL_TIMEOUT_S)
-        for status in sorted(statuses, key=lambda status: -status.snapshot_index):
-            log, index = self._state.log, status.snapshot_index
+        """Store the snapshot on which both followers agree, and return whether that succeeded."""
+        log, index = self._state.log, self._agreed_index
+        for peer_index in self._state.config.peer_indexes:
             if not log.snapshot.index < index <= self._core.jobs.sent_index:
-                continue
+                break
             snapshot = log.describe_snapshot(index)
             try:
                 async with asyncio.timeout(_COPY_TIMEOUT_S):
-                    chunks = await self._fetch_chunks(status.node_index, snapshot)
+                    chunks = await self._fetch_chunks(peer_index, snapshot)
+                digests = await asyncio.to_thread(list, map(compute_digest, chunks))
+                if digests != self._agreed_digests:
+                    raise UnavailableError("its chunks have other digests than it has reported")
             except (RefusedError, UnavailableError, TimeoutError) as error:
-                _logger.debug("cannot copy the snapshot of node %d: %r", status.node_index, error)
+                _logger.debug("cannot copy the snapshot of node %d: %r", peer_index, error)
                 continue
-            await self._store_snapshot(snapshot, chunks, time.monotonic())
-            self._copied_snapshot = log.snapshot
-            _logger.info("copied the snapshot at index %d from node %d", index, status.node_index)
+            await self._store_snapshot(
+                snapshot, chunks, time.monotonic() - self._request_duration_s
+            )
+            self._copied_snapshot, self._next_request_at = log.snapshot, 0.0
+            _logger.info("copied the snapshot at index %d from node %d", index, peer_index)
             return True
         return False
 
@@ -285,7 +376,7 @@ class Snapshots:
         )
         self._stored_at = time.monotonic()
         self._duration_s = self._stored_at - started_at
-        self._pause_factor = random.uniform(*_PAUSE_FACTOR_RANGE)
+        self._pause_factor, self._slack_factor = random.uniform(*_PAUSE_FACTOR_RANGE), 1
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:
