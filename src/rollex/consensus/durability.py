@@ -18,6 +18,8 @@ class Record(Struct, frozen=True, array_like=True):
     # Whether a witness has ever reported to this node, and whether an independent one has.
     has_witness: bool = False
     has_independent_witness: bool = False
+    # The highest that the node has seen, by node index. Empty while all are 0.
+    replacement_counts: tuple[int, ...] = ()
 
 
 class Write(Struct, frozen=True):
@@ -61,6 +63,7 @@ class DurableState(Struct):
     has_independent_witness: bool = False
     # Whether a marker shows that the node has been a voter since its machine's start.
     has_marker: bool = False
+    replacement_counts: tuple[int, ...] = ()
 
 
 class Replay:
@@ -95,6 +98,7 @@ class Replay:
         state = DurableState(record.term, record.voted_for, record.snapshot)
         state.has_witness, state.has_marker = record.has_witness, self.marker is not None
         state.has_independent_witness = record.has_independent_witness
+        state.replacement_counts = record.replacement_counts
         covered_count = record.snapshot.index + 1 - self._first_index
         if covered_count >= 0:
             state.entries = self._entries[covered_count:]

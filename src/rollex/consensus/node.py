@@ -113,6 +113,13 @@ class Node:
             if recovery is not None:
                 recovery.observe_leader(peer_index)
 
+    def record_replacement_counts(self, counts: tuple[int, ...]) -> None:
+        """A change restarts a recovery, since a replaced peer's replies no longer count."""
+        if counts != self.state.replacement_counts:
+            self.state.set_replacement_counts(counts)
+            if self.recovery is not None:
+                self.recovery, self.follower = Recovery(self.state), None
+
     def receive_witness_report(self, report: WitnessReport) -> None:
         self.state.record_witness(is_independent=report.is_independent)
         if self.recovery is not None:
@@ -123,7 +130,9 @@ class Node:
         if isinstance(message, Probe):
             if message.lacks_intact_quorum:
                 self._peer_lacks_quorum_until_ms = state.now_ms + state.config.election_timeout_ms
-            answer_probe(state, message, commit_age_ms=state.now_ms - self._committed_at_ms)
+            # The reply may let a new node vote, after which the one that it replaces must not.
+            if state.durable_replacement_counts == state.replacement_counts:
+                answer_probe(state, message, commit_age_ms=state.now_ms - self._committed_at_ms)
         elif isinstance(message, Fetch):
             answer_fetch(state, message)
         elif isinstance(message, ProbeReply | FetchReply):

@@ -37,6 +37,9 @@ class State:
         self.has_witness = durable.has_witness
         self.has_independent_witness = durable.has_independent_witness
         self.has_run_before = durable.has_marker
+        self.replacement_counts = durable.replacement_counts
+        # As of the last confirmed write, and of the current one.
+        self.durable_replacement_counts = self._pending_counts = durable.replacement_counts
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
         # The ledger time of the last entry that the state machine has applied, if the host has one.
@@ -111,6 +114,9 @@ class State:
         self._needs_write |= self.has_lost_data
         self.has_lost_data = self._has_lost_blobs = False
 
+    def set_replacement_counts(self, counts: tuple[int, ...]) -> None:
+        self.replacement_counts, self._needs_write = counts, True
+
     def record_witness(self, *, is_independent: bool) -> None:
         self._needs_write |= not (
             self.has_independent_witness if is_independent else self.has_witness
@@ -142,10 +148,11 @@ class State:
             self.has_lost_data,
             self.has_witness,
             self.has_independent_witness,
+            self.replacement_counts,
         )
         write = Write(record, self._unwritten_chunks, self.is_voter, log.ledger_id)
         self._written_index = self._pending_durable_index = log.last_index
-        self._pending_term = self.term
+        self._pending_term, self._pending_counts = self.term, self.replacement_counts
         self._messages_after_current_write = self._messages_after_next_write
         self._messages_after_next_write = []
         self._unwritten_chunks, self._is_loss_pending = None, self.has_lost_data
@@ -160,6 +167,7 @@ class State:
         self._last_write_duration_ms = duration_ms
         self.durable_index, self.durable_term = self._pending_durable_index, self._pending_term
         self._is_loss_durable = self._is_loss_pending
+        self.durable_replacement_counts = self._pending_counts
         self.outbox += self._messages_after_current_write
 
     def compact_log(self, snapshot: Snapshot) -> None:

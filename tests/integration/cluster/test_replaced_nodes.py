@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from tests.support.cluster import run_rollex_json
 from tests.support.named_hosts import LEDGER_HOSTS, open_fleet
 from tests.support.scenario import poll_until
 
@@ -70,4 +71,37 @@ async def test_a_node_that_returns_to_its_old_machine_does_not_vote(tmp_path, ol
             await fleet.stop_role(host, "ledger", signal.SIGKILL)
         fleet.start_role(first, "ledger")
         await fleet.wait_until_healthy(first, "ledger")
+        assert "on two disks" in (await fleet.run_command("invite", "list")).stdout
+
+
+@pytest.mark.parametrize("is_second_disk_empty", [False, True])
+async def test_two_machines_with_the_earlier_file_form_no_quorum(tmp_path, is_second_disk_empty):
+    first, second, third = LEDGER_HOSTS
+    async with open_fleet(tmp_path) as fleet:
+        for host in (first, third):
+            shutil.copytree(fleet.directory / "hosts" / host, tmp_path / f"etc-{host}")
+        await fleet.stop_role(first, "ledger")
+        await fleet.run_command("ledger", "replace", 0, SPARE_HOST)
+        fleet.start_role(SPARE_HOST, "ledger")
+        await fleet.wait_until_healthy(SPARE_HOST, "ledger")
+        await fleet.stop_role(third, "ledger")
+        await fleet.run_command("invite", "create", "--label=on two disks")
+        await fleet.stop_role(SPARE_HOST, "ledger", signal.SIGKILL)
+        if is_second_disk_empty:
+            # Only the second node can then tell the third of the replacement.
+            shutil.rmtree(tmp_path / third)
+        else:
+            await fleet.stop_role(second, "ledger", signal.SIGKILL)
+        for host in (first, third):
+            fleet.start_role(host, "ledger", f"--config={tmp_path / f'etc-{host}'}")
+
+        async def is_old_node_left_out():
+            flags = ["--config", tmp_path / f"etc-{third}"]
+            assert not (await run_rollex_json("status", *flags, exit_code=None))["has_quorum"]
+            return "so it is left out" in (tmp_path / f"{third}-ledger.log").read_text()
+
+        await poll_until(is_old_node_left_out)
+        shutil.copy(fleet.directory / "hosts" / third / "rollex.toml", tmp_path / f"etc-{third}")
+        fleet.start_role(SPARE_HOST, "ledger")
+        await fleet.wait_until_healthy(third, "ledger")
         assert "on two disks" in (await fleet.run_command("invite", "list")).stdout

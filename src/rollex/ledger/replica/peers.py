@@ -84,12 +84,10 @@ class Peers:
         """Drop a repeated large message while the peer has yet to confirm the previous copy."""
         client, key = self._clients[peer_index], _identify_transfer(message)
         if key is None:
-            client.send_message(Method.PEER_MESSAGE, self._encode_message(peer_index, message))
+            client.send_message(Method.PEER_MESSAGE, self._encode_message(message))
         elif (transfer := (peer_index, key)) not in self._queued_transfers:
             self._queued_transfers.add(transfer)
-            reply = client.start_call(
-                Method.PEER_MESSAGE, self._encode_message(peer_index, message)
-            )
+            reply = client.start_call(Method.PEER_MESSAGE, self._encode_message(message))
             reply.add_done_callback(functools.partial(self._finish_transfer, transfer))
 
     def connect_peers(self) -> None:
@@ -133,12 +131,12 @@ class Peers:
 
     def receive_message(self, request: Request) -> Message | None:
         """Return None if the sender or this node has been replaced."""
-        sender_count, own_count, body = split_header(request.body)
+        counts, body = split_header(request.body)
         message = decode_peer_message(body)
         if message.sender not in self._clients:
             raise RefusedError(Reason.MALFORMED, f"sender {message.sender} is not a peer's index")
         assignments = self._assignments
-        if assignments and assignments.is_outdated(message.sender, sender_count, own_count):
+        if assignments and not assignments.admit_message(message.sender, counts):
             return None
         self._inbound_connections[message.sender] = request.connection
         return message
@@ -155,8 +153,8 @@ class Peers:
         for client in self._clients.values():
             client.close()
 
-    def _encode_message(self, peer_index: int, message: Message) -> bytes:
-        header = self._assignments.encode_header(peer_index) if self._assignments else b""
+    def _encode_message(self, message: Message) -> bytes:
+        header = self._assignments.encode_header() if self._assignments else b""
         return header + msgspec.msgpack.encode(message)
 
     def _finish_transfer(

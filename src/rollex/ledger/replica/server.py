@@ -235,9 +235,7 @@ class _Replica:
             options.replica_addresses,
             options.security,
             self._node.report_disconnect,
-            Assignments(
-                config.node_index, options.replacement_count, options.load_replacement_counts
-            ),
+            Assignments(self._node, options.replacement_count, options.load_replacement_counts),
         )
         self._snapshots = Snapshots(
             self._core,
