@@ -58,6 +58,8 @@ RunnerFactory = Callable[[RunDescription], Awaitable["Runner"]]
 
 REPLICA_DIRECTORY_NAME = "replica"
 STORE_DIRECTORY_NAME = "store"
+# deploy/rollex@.service makes it writable.
+_START_RECORD_DIRECTORY_NAME = "started-nodes"
 # In a gateway: 190 for a plain session, and 270 with TLS and a connection for weights.
 HEAP_BLOCKS_PER_WORKER = 250
 # A standby verifier shares its host with a ledger node or the learner.
@@ -125,6 +127,7 @@ def run_role(
         ):
             if role in WITNESS_ROLES:
                 witness = create_witness(cell_config, role)
+                clients.cells[cell_index].ledger.on_commit_point = witness.add_point
                 await stack.enter_async_context(witness.run_in_background())
             await serve(clients)
 
@@ -144,7 +147,8 @@ def build_store_marker(config: Config, node_index: int) -> StoreMarker:
 def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
     from rollex.ledger.replica.server import ReplicaOptions
 
-    cell = config.get_own_cell()
+    cell, record_name = config.get_own_cell(), f"{load_cell_id(config).hex()}-{node_index}"
+    start_records = config.source and config.source.path.parent / _START_RECORD_DIRECTORY_NAME
     return ReplicaOptions(
         node_index=node_index,
         directory=config.get_node_directory(node_index) / REPLICA_DIRECTORY_NAME,
@@ -158,6 +162,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
         witness_wait_ms=_WITNESS_WAIT_MS,
         replacement_count=config.get_replacement_count(node_index),
         load_replacement_counts=create_count_loader(config),
+        start_record_path=start_records and start_records / record_name,
     )
 
 

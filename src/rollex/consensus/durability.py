@@ -6,7 +6,10 @@ from rollex.consensus.log import Entry, Snapshot
 
 
 class Record(Struct, frozen=True, array_like=True):
-    """One atomic update: `entries` replace the log from `first_index` on."""
+    """One atomic update: `entries` replace the log from `first_index` on.
+
+    Its last field is a boolean, whose byte is never 0, since trailing zeros show a torn write.
+    """
 
     term: int
     voted_for: int | None
@@ -15,11 +18,13 @@ class Record(Struct, frozen=True, array_like=True):
     entries: list[Entry]
     commit_index: int = 0
     has_lost_data: bool = False
+    # The highest that the node has seen, by node index. Empty while all are 0.
+    replacement_counts: tuple[int, ...] = ()
+    # The ledger time of the latest commit point that an independent witness has had on its disk.
+    witnessed_time_ms: int = 0
     # Whether a witness has ever reported to this node, and whether an independent one has.
     has_witness: bool = False
     has_independent_witness: bool = False
-    # The highest that the node has seen, by node index. Empty while all are 0.
-    replacement_counts: tuple[int, ...] = ()
 
 
 class Write(Struct, frozen=True):
@@ -61,9 +66,10 @@ class DurableState(Struct):
     has_lost_blobs: bool = False
     has_witness: bool = False
     has_independent_witness: bool = False
-    # Whether a marker shows that the node has been a voter since its machine's start.
+    # Whether a marker or the start record shows that the node may have been a voter.
     has_marker: bool = False
     replacement_counts: tuple[int, ...] = ()
+    witnessed_time_ms: int = 0
 
 
 class Replay:
@@ -99,6 +105,7 @@ class Replay:
         state.has_witness, state.has_marker = record.has_witness, self.marker is not None
         state.has_independent_witness = record.has_independent_witness
         state.replacement_counts = record.replacement_counts
+        state.witnessed_time_ms = record.witnessed_time_ms
         covered_count = record.snapshot.index + 1 - self._first_index
         if covered_count >= 0:
             state.entries = self._entries[covered_count:]

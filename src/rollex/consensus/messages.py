@@ -97,6 +97,7 @@ class ProbeReply(_Message, frozen=True):
     # Whether the sender's marker or a witness shows that the cluster has had a log.
     has_run_before: bool = False
     has_independent_witness: bool = False
+    witnessed_time_ms: int = 0
 
 
 class Fetch(_Message, frozen=True):

@@ -121,7 +121,11 @@ class Node:
                 self.recovery, self.follower = Recovery(self.state), None
 
     def receive_witness_report(self, report: WitnessReport) -> None:
-        self.state.record_witness(is_independent=report.is_independent)
+        state, point = self.state, report.saved_point
+        state.record_witness(is_independent=report.is_independent)
+        if point and point.ledger_id == state.log.ledger_id and report.is_independent:
+            # The next write records it.
+            state.witnessed_time_ms = max(state.witnessed_time_ms, point.time_ms)
         if self.recovery is not None:
             self.recovery.handle_witness_report(report)
 

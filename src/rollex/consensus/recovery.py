@@ -51,6 +51,7 @@ def _build_probe_reply(state: State, incarnation: int, commit_age_ms: int) -> Pr
         state.has_witness,
         state.has_run_before,
         state.has_independent_witness,
+        state.witnessed_time_ms,
     )
 
 
@@ -137,8 +138,10 @@ class Recovery:
         has_entries = position.log_index > 0 and not position.is_restored_snapshot
         is_required = has_witness and has_entries and not self._is_witness_optional
         needs_independent = any(node.has_independent_witness for node in nodes)
+        replies = (r for r in self._peer_replies.values() if r.ledger_id == state.log.ledger_id)
+        witnessed_time_ms = max([state.witnessed_time_ms, *(r.witnessed_time_ms for r in replies)])
         return is_required and not self._witnesses.are_sufficient(
-            state.log, needs_independent=needs_independent
+            state.log, witnessed_time_ms, needs_independent=needs_independent
         )
 
     @property

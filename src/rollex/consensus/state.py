@@ -36,6 +36,7 @@ class State:
         self._has_lost_blobs = durable.has_lost_blobs
         self.has_witness = durable.has_witness
         self.has_independent_witness = durable.has_independent_witness
+        self.witnessed_time_ms = durable.witnessed_time_ms
         self.has_run_before = durable.has_marker
         self.replacement_counts = durable.replacement_counts
         # As of the last confirmed write, and of the current one.
@@ -146,9 +147,10 @@ class State:
             entries,
             self.known_commit_index,
             self.has_lost_data,
+            self.replacement_counts,
+            self.witnessed_time_ms,
             self.has_witness,
             self.has_independent_witness,
-            self.replacement_counts,
         )
         write = Write(record, self._unwritten_chunks, self.is_voter, log.ledger_id)
         self._written_index = self._pending_durable_index = log.last_index
@@ -254,6 +256,8 @@ class State:
             return None
         is_term_skipped = snapshot.excludes_position(self.log.last_position)
         self._truncate_after(min(commit_index, snapshot.index - 1), is_term_skipped=is_term_skipped)
+        if snapshot.ledger_id != self.log.ledger_id:
+            self.witnessed_time_ms = 0
         self.log.reset_to_snapshot(snapshot)
         self.commit_index = snapshot.index
         self._unwritten_chunks = self._partial_chunks

@@ -32,6 +32,8 @@ class WitnessReport(Struct, frozen=True, array_like=True):
     points: Annotated[list[CommitPoint], Meta(max_length=MAX_COMMIT_POINTS)]
     # False if the witness cannot read its file, or may have been rolled back with a node's disk.
     is_independent: bool = True
+    # The latest of `points` that is on the witness's disk.
+    saved_point: CommitPoint | None = None
 
 
 def get_commit_point(state: State) -> CommitPoint | None:
@@ -108,13 +110,22 @@ class WitnessReports:
         point = self._points.get(ledger_id)
         return point is not None and position.log_index > 0 and position < point.position
 
-    def are_sufficient(self, log: Log, *, needs_independent: bool) -> bool:
-        """Return whether a witness has reported, and the others have had time to."""
+    def are_sufficient(self, log: Log, witnessed_time_ms: int, *, needs_independent: bool) -> bool:
+        """Return whether a witness has reported, and the others have had time to.
+
+        It must remember about as much as one has before, which was up to `witnessed_time_ms`.
+        """
         times_ms = self._first_report_times_ms
         report_at_ms = times_ms.get(True, None if needs_independent else times_ms.get(False))
         if report_at_ms is None:
             return False
         point = self._independent_points.get(log.ledger_id)
+        if witnessed_time_ms and (
+            not point or witnessed_time_ms - point.time_ms > MAX_RECENT_AGE_MS
+        ):
+            # The others' time begins with the report of one that does.
+            times_ms.pop(True, None)
+            return False
         end_time_ms = log.get_entry(log.last_index).time_ms
         is_recent = point is not None and end_time_ms - point.time_ms <= MAX_RECENT_AGE_MS
         wait_ms = self._state.config.witness_wait_ms if is_recent else STALE_REPORT_WAIT_MS

@@ -189,6 +189,27 @@ async def test_restarted_witness_keeps_old_disks_from_resuming(ledger, tmp_path)
         await wait_for_reason(ledger, LOST_DISKS_REASON)
 
 
+async def test_running_witness_knows_every_result_that_its_process_has_had(ledger, tmp_path):
+    """It has sent no report between the two commands."""
+    witness = create_witness(ledger, tmp_path)
+    async with witness.run_in_background():
+        await ledger.write_invites(10)
+        for _ in range(2):
+            await wait_for_change(tmp_path / "witness")
+    await write_and_stop(ledger)
+    for name in ALL_NAMES:
+        shutil.copytree(tmp_path / name, tmp_path / f"unmounted-{name}")
+    ledger.start(*NODE_INDEXES)
+    ledger.client.on_commit_point = witness.add_point
+    await ledger.write_invites(1)
+    await ledger.stop(*NODE_INDEXES)
+    shutil.rmtree(tmp_path / "markers")
+    mount(tmp_path, ALL_NAMES)
+    ledger.start(*NODE_INDEXES)
+    async with witness.run_in_background():
+        await wait_for_reason(ledger, LOST_DISKS_REASON)
+
+
 async def test_witness_that_returns_after_a_forced_rollback_exits(ledger, tmp_path):
     await reboot_with_old_disks(ledger, tmp_path)
     await ledger.client.trust_disks()

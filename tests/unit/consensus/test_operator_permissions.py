@@ -4,7 +4,6 @@ import pytest
 
 from rollex.consensus.recovery import PERMISSION_TIMEOUT_MS
 from tests.simulation.disk import Image, SimulatedDisk
-from tests.support.known_issues import mark_known_issue
 from tests.unit.consensus.test_repeated_recoveries import create_restored_disk
 from tests.unit.consensus.test_scenarios import Nodes, commit_on_a_and_b_only
 
@@ -83,13 +82,6 @@ def test_one_marker_makes_three_empty_disks_wait_for_the_real_ones(rebooted_inde
     assert not any(node.state.term > 1 or node.leader for node in nodes.running.values())
     put_disk_back(nodes, 1, images[1])
     assert all(nodes.list_committed(index) == [b"first"] for index in range(3))
-
-
-@mark_known_issue("without a marker or a witness, three unmounted volumes look like a new cluster")
-def test_three_machines_that_reboot_unmounted_found_no_ledger():
-    nodes = Nodes()
-    start_on_empty_disks(nodes, (0, 1, 2))
-    assert nodes.get_leader_index() is None
 
 
 def test_operator_can_start_an_empty_ledger():

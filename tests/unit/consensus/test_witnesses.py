@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from rollex.consensus.log import Position
 from rollex.consensus.witnesses import (
+    MAX_RECENT_AGE_MS,
     STALE_REPORT_WAIT_MS,
     RollbackDetector,
     WitnessReport,
@@ -123,6 +124,26 @@ def test_witness_on_a_ledger_machine_ends_the_wait_only_if_there_is_no_other(
     nodes.report_points(nodes.point, is_independent=False)
     assert not nodes.has_leader_after(STALE_REPORT_WAIT_MS - 1000)
     assert nodes.has_leader_after(30_000) != has_independent_witness
+
+
+@pytest.mark.parametrize("has_old_point", [False, True])
+def test_witness_that_remembers_less_than_one_has_saved_does_not_end_the_wait(has_old_point):
+    nodes = Nodes()
+    state = nodes.running[nodes.a].state
+    old_point = get_commit_point(state)
+    while state.commit_time_ms <= old_point.time_ms + MAX_RECENT_AGE_MS:
+        assert nodes.commit(b"first")
+    point = get_commit_point(state)
+    for node in nodes.running.values():
+        node.receive_witness_report(WitnessReport([point], True, point))
+    nodes.run_for(500)
+    nodes.kill(0, 1, 2, loses_power=True)
+    nodes.start(0, 1, 2)
+    for points, has_leader in (([old_point] * has_old_point, False), ([point], True)):
+        for node in nodes.running.values():
+            node.receive_witness_report(WitnessReport(points))
+        nodes.run_for(30_000)
+        assert (nodes.get_leader_index() is not None) == has_leader
 
 
 @mark_known_issue("nothing that reports in time remembers the lost entries")

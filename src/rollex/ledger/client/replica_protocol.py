@@ -23,6 +23,8 @@ FINAL_FLAG = 1
 # times out. A request that arrives in another term, or later, gets NOT_LEADER and has no effect.
 DEADLINE_FLAG = 2
 REQUEST_DEADLINE = struct.Struct("<Qd")
+# Asks for DONE_AT_POINT in place of DONE.
+COMMIT_POINT_FLAG = 4
 
 
 class Method(IntEnum):
@@ -51,7 +53,7 @@ class Method(IntEnum):
     TAKE_SNAPSHOT = 17
 
 
-# The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.
+# The first byte of the reply to SUBMIT or QUERY. Only the DONE ones are followed by a result.
 DONE = b"\0"
 NOT_READY = b"\1"
 # The node is not, or no longer, able to lead. A command may still take effect.
@@ -59,6 +61,9 @@ NOT_LEADER = b"\2"
 OVERLOADED = b"\3"
 # The cell cannot answer until it has heard from the root. A command may have taken effect.
 NEEDS_ROOT = b"\4"
+# The result follows a commit point that covers it: its ledger ID, term, log index and time.
+DONE_AT_POINT = b"\5"
+REPLY_COMMIT_POINT = struct.Struct("<4Q")
 
 # Each is a `waiting_reason` that is given only if no other applies.
 # None has a count of blobs, because the replica logs every change of its reason.
@@ -84,8 +89,8 @@ TWO_LEDGERS_REASON = (
 )
 WITNESS_REASON = (
     "after a reboot, the ledger waits for a gateway or verifier to report how far the run has "
-    "come; start them or, only if none is left outside the ledger's machines, run `rollex ledger "
-    "recover --trust-disk`"
+    "come; start them or, only if none is left with its data directory outside the ledger's "
+    "machines, run `rollex ledger recover --trust-disk`"
 )
 RESUMED_ROLLBACK_REASON = (
     "a server has seen entries that the ledger lacks, so it has resumed from old disks; put the "

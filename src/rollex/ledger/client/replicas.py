@@ -11,17 +11,21 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
-from rollex.consensus.log import GENERATION_SIZE
+from rollex.consensus.log import GENERATION_SIZE, Position
+from rollex.consensus.witnesses import CommitPoint
 from rollex.ledger.client.node_timeouts import SILENCE_TIMEOUT_S, STATUS_TIMEOUT_S, NodeTimeouts
 from rollex.ledger.client.origins import CallSequencer
 from rollex.ledger.client.overload import MAX_OVERLOAD_WAIT_S, watch_overload
 from rollex.ledger.client.replica_protocol import (
+    COMMIT_POINT_FLAG,
     DEADLINE_FLAG,
     DONE,
+    DONE_AT_POINT,
     FINAL_FLAG,
     MAX_WAIT_MS,
     NOT_LEADER,
     NOT_READY,
+    REPLY_COMMIT_POINT,
     REQUEST_DEADLINE,
     REQUEST_HEADER,
     FileRead,
@@ -91,6 +95,8 @@ class LedgerClient:
         # Set by a caller that has no better use for the time. While the leader works through a
         # backlog, `timeout_s` then starts anew, for up to `MAX_OVERLOAD_WAIT_S`.
         self.waits_during_overload = False
+        # Set by a witness, which must know each result's position before its caller acts on it.
+        self.on_commit_point: Callable[[CommitPoint], None] | None = None
 
     async def submit(
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
@@ -227,6 +233,7 @@ class LedgerClient:
             remaining_ms = max(0.0, (wait_until - time.monotonic()) * 1000)
             wait_ms = int(min(remaining_ms, MAX_WAIT_MS))
             flags = FINAL_FLAG if remaining_ms <= MAX_WAIT_MS else 0
+            flags |= COMMIT_POINT_FLAG if self.on_commit_point else 0
             header = self._build_header(leader, wait_ms, flags, deadline)
             send = functools.partial(leader.start_call, method, header, body)
             if deadline is not None and self.waits_during_overload:
@@ -241,9 +248,13 @@ class LedgerClient:
                     raise
                 # One node refused the handshake. The search finds out whether most do.
                 reply = memoryview(NOT_LEADER)
-            outcome = bytes(reply[:1])
+            outcome, result = bytes(reply[:1]), reply[1:]
+            if outcome == DONE_AT_POINT and self.on_commit_point:
+                ledger_id, term, index, time_ms = REPLY_COMMIT_POINT.unpack_from(result)
+                self.on_commit_point(CommitPoint(ledger_id, Position(term, index), time_ms))
+                outcome, result = DONE, result[REPLY_COMMIT_POINT.size :]
             if outcome == DONE:
-                return cast(R, decode_message(_get_decoder(request.result_type), reply[1:]))
+                return cast(R, decode_message(_get_decoder(request.result_type), result))
             if outcome == NOT_LEADER and self._leader is leader:
                 self._leader = None
             if outcome != NOT_READY:

@@ -48,8 +48,12 @@ class Witness:
             RpcClient(a, security, silence_timeout_s=SILENCE_TIMEOUT_S) for a in addresses
         ]
         self._points: dict[int, CommitPoint] = {}
+        self._saved_point: CommitPoint | None = None
         self._is_loaded = False
         self._has_logged_error = False
+
+    def add_point(self, point: CommitPoint) -> None:
+        merge_commit_points(self._points, [point])
 
     @contextlib.asynccontextmanager
     async def run_in_background(self) -> AsyncIterator[None]:
@@ -93,7 +97,8 @@ class Witness:
     async def _report_once(self, node: RpcClient) -> None:
         # With an unreadable file, an empty report does not mean that this server has seen nothing.
         has_memory = self._is_loaded or bool(self._points)
-        report = WitnessReport(self._list_points(), has_memory and not self._shares_ledger_disk)
+        is_independent = has_memory and not self._shares_ledger_disk
+        report = WitnessReport(self._list_points(), is_independent, self._saved_point)
         body = msgspec.msgpack.encode(report)
         reply = decode_message(_reply_decoder, await node.call(Method.REPORT_COMMIT_POINTS, body))
         if reply.is_rolled_back:
@@ -108,7 +113,8 @@ class Witness:
         try:
             merge_commit_points(self._points, await asyncio.to_thread(self._load_points))
             self._is_loaded = True
-            await asyncio.to_thread(self._save_points, self._list_points())
+            await asyncio.to_thread(self._save_points, points := self._list_points())
+            self._saved_point = points[-1] if points else None
         except (RollexError, OSError) as error:
             # Another process that writes the file at this moment causes an error without a cause.
             is_fault = isinstance(error, OSError) or error.__cause__ is not None

@@ -3,6 +3,9 @@
 from dataclasses import dataclass
 from typing import Protocol
 
+from rollex.consensus.state import State
+from rollex.consensus.witnesses import get_commit_point
+from rollex.ledger.client.replica_protocol import DONE, DONE_AT_POINT, REPLY_COMMIT_POINT
 from rollex.protocol.commands import Intake
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.operations import RevealBundle
@@ -13,6 +16,23 @@ class Responder(Protocol):
     def reply(self, *parts: bytes) -> None: ...
 
     def refuse(self, error: RefusedError) -> None: ...
+
+
+@dataclass(slots=True)
+class CommitPointResponder:
+    """Answers a witness. Only committed entries are applied, so the point covers the result."""
+
+    responder: Responder
+    state: State
+
+    def reply(self, *parts: bytes) -> None:
+        if parts[0] == DONE and (point := get_commit_point(self.state)) is not None:
+            header = REPLY_COMMIT_POINT.pack(point.ledger_id, *point.position, point.time_ms)
+            parts = (DONE_AT_POINT + header, *parts[1:])
+        self.responder.reply(*parts)
+
+    def refuse(self, error: RefusedError) -> None:
+        self.responder.refuse(error)
 
 
 @dataclass(slots=True)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from rollex.consensus.durability import DurableState
 from rollex.consensus.node import Node
+from rollex.ledger.replica.start_record import StartRecord
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
@@ -25,7 +26,11 @@ _logger = logging.getLogger(__name__)
 
 class NodeDirectories:
     def __init__(
-        self, storage: ReplicaStorage, store_marker: StoreMarker | None, generation_path: Path
+        self,
+        storage: ReplicaStorage,
+        store_marker: StoreMarker | None,
+        generation_path: Path,
+        start_record_path: Path | None = None,
     ) -> None:
         # False while a restart would still count the store's directory as lost.
         self.is_repair_recorded = store_marker is None
@@ -35,9 +40,16 @@ class NodeDirectories:
         self._marker = store_marker
         self._generation_path = generation_path
         self._store_generation: int | None = None
+        self._start_record = start_record_path and StartRecord(start_record_path)
 
     def load_state(self) -> tuple[DurableState, list[bytes]]:
         """Like `ReplicaStorage.load_state`, with what the store's directory has lost."""
+        durable, chunks = self._load_directories()
+        if self._start_record and not self._start_record.rules_out_earlier_log():
+            durable.has_marker = True
+        return durable, chunks
+
+    def _load_directories(self) -> tuple[DurableState, list[bytes]]:
         if (marker := self._marker) is None:
             return self._storage.load_state()
         marker.check_packs()
@@ -60,6 +72,9 @@ class NodeDirectories:
         while True:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._check_directories, node.recovery is None)
+            if self._start_record and node.recovery is None:
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(self._start_record.write_record)
             is_recorded = self.is_repair_recorded
             await asyncio.sleep(CHECK_INTERVAL_S if is_recorded else UNRECORDED_CHECK_INTERVAL_S)
 

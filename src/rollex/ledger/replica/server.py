@@ -22,6 +22,7 @@ from rollex.consensus.witnesses import WitnessReport
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
 from rollex.ledger.client.node_timeouts import STATUS_TIMEOUT_S
 from rollex.ledger.client.replica_protocol import (
+    COMMIT_POINT_FLAG,
     DEADLINE_FLAG,
     FINAL_FLAG,
     MAX_REQUEST_BYTES,
@@ -37,7 +38,13 @@ from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
 from rollex.ledger.replica.assignments import Assignments
-from rollex.ledger.replica.calls import Call, Responder, count_reveals, find_reading_cell
+from rollex.ledger.replica.calls import (
+    Call,
+    CommitPointResponder,
+    Responder,
+    count_reveals,
+    find_reading_cell,
+)
 from rollex.ledger.replica.core import FULL_BATCH_BYTES, ReplicaCore
 from rollex.ledger.replica.directories import NodeDirectories
 from rollex.ledger.replica.divergence import DivergenceError
@@ -112,6 +119,8 @@ class ReplicaOptions:
     replacement_count: int = 0
     # Returns every node's current one.
     load_replacement_counts: Callable[[], list[int]] = lambda: [0] * NODE_COUNT
+    # Outside the data directory, and kept across reboots.
+    start_record_path: Path | None = None
 
     def __post_init__(self) -> None:
         if len(self.replica_addresses) != NODE_COUNT or not 0 <= self.node_index < NODE_COUNT:
@@ -221,7 +230,9 @@ class _Replica:
         self._started_at = time.monotonic()
         config = options.config
         marker, generation_path = options.store_marker, options.store_generation_path
-        self._directories = NodeDirectories(storage, marker, generation_path)
+        self._directories = NodeDirectories(
+            storage, marker, generation_path, options.start_record_path
+        )
         durable, chunks = self._directories.load_state()
         self._core = ReplicaCore(config, durable, chunks, random.SystemRandom(), _get_time_ms())
         self._node = self._core.node
@@ -335,8 +346,10 @@ class _Replica:
         role, load_signer = request.connection.role, self._options.load_signer
         check_access(role, message, request.connection.host)
         responder: Responder = request
+        if flags & COMMIT_POINT_FLAG:
+            responder = CommitPointResponder(responder, self._node.state)
         if role in LIMITED_ROLES and isinstance(message, GetRun):
-            responder = RoleViewResponder(request, role, load_signer)
+            responder = RoleViewResponder(responder, role, load_signer)
         wait_ms, is_final = min(wait_ms, MAX_WAIT_MS), bool(flags & FINAL_FLAG)
         call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
         call.reading_cell_index = find_reading_cell(message)
