@@ -6,12 +6,13 @@
 
 **Cause.** Three empty logs were always a new cluster, and nothing identified a ledger.
 
-**Fix.** They found none if a marker or a [witness](witnesses.md) shows an earlier log; `ledger recover --start-empty` overrides that. A cell of which cell 0 knows no machine, as after the restore of an earlier backup, needs no command.
-If all three machines reboot while no server runs, nothing can show an earlier log. So each ledger has an ID. A node waits while a peer has another, and a marker of another ledger says nothing against its disk.
+**Fix.** They found none if a marker, a [witness](witnesses.md) or a start record shows an earlier log; `ledger recover --start-empty` overrides that. A cell of which cell 0 knows no machine, as after the restore of an earlier backup, needs no command.
+If all three machines reboot while no server runs, only the start record remains. It is a file beside rollex.toml, the one directory that a running process is known to see. A node that cannot write it counts it as present, so a read-only configuration, or the unit file of 0.7.0, is protected too.
+The operator can still start an empty ledger by mistake, so each ledger has an ID. A node waits while a peer has another, and a marker of another ledger says nothing against its disk.
 A restored log must replace earlier ones, so at first it was exempt, and one lagging disk of it could resume with the empty ledger's two. Those now count as lost for it.
 
-**Cost.** Deleting all three directories to start afresh now needs the command.
+**Cost.** Deleting all three directories to start afresh now needs the command, and so does a new cluster whose configuration directory is read-only. The systemd unit makes one subdirectory of /etc/rollex writable; that change has not run under systemd.
 
-**Tests.** tests/unit/consensus/test_operator_permissions.py and tests/integration/replica/test_returning_disks.py.
+**Tests.** tests/integration/cluster/test_unmounted_volumes.py, on the real programs; tests/unit/consensus/test_operator_permissions.py and tests/integration/replica/test_returning_disks.py.
 
-**Still open.** Three machines that reboot unmounted while no server runs found an empty ledger. `test_three_machines_that_reboot_unmounted_found_no_ledger` is expected to fail. A marker on each system disk would show it, but rollex knows no durable directory outside the volume.
+**Rejected.** A second state directory: only the unit file could name it, and it may be on the same volume. Founding only by command: every first start would need one more step.

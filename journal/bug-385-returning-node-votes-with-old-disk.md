@@ -11,14 +11,15 @@
 - The replica's directory records the count when its log has recovered. Under another count the log is lost, like a rolled-back one, with or without a marker.
 - The store's counter file has the count in its name, so an old store has no counter and counts as lost.
 - A running replica or store exits when its count changes in its file.
-- Raft messages carry both ends' counts, so a machine that starts with its old file is left out by every peer that has the new one.
+- Raft messages carry all three counts, and a node logs the highest that it has seen before it answers a probe. A new node votes only after both peers have answered, so both then refuse the old one, also if they start with their old files.
+- A node that has lost that log learns the counts from its other peer, and then restarts its recovery, since the replaced node's reply no longer counts.
 
 A count of 0 writes no key, file or header, so the files and markers of 0.7.0 keep working.
 
 **Rejected.** The count in the marker's name alone: the old disk would look rebooted and intact, and could be one of the two intact disks of a recovery or of `--trust-disk`. Deleting the markers of unlisted cells at the start: it misses a machine that was down or never restarted. Moving the old directory away: it doubles the disk use, and removes a copy that `--from-survivor` may need.
 
-**Not covered.** Two machines that both still have the file from before a replacement know nothing of it. Replacements by an earlier release were not counted, but the next one is.
+**Not covered.** Replacements by an earlier release were not counted, but the next one is.
 
-**Cost.** A node whose machine is only renamed, or whose disk is moved, counts as lost until it has recovered from both peers. Every host's file changes at a replacement under the same name, and 0.7.0 refuses the new key. Raft messages to or from a replaced node have 9 more bytes.
+**Cost.** A node whose machine is only renamed, or whose disk is moved, counts as lost until it has recovered from both peers. Every host's file changes at a replacement under the same name, and 0.7.0 refuses the new key. After a replacement, a cell's Raft messages have 13 more bytes. Copying the earlier files back no longer undoes a replacement.
 
-**Tests.** tests/integration/cluster/test_replaced_nodes.py, with the old machine restarted, rebooted, still running, and running with its old file.
+**Tests.** tests/integration/cluster/test_replaced_nodes.py, with the old machine restarted, rebooted, still running, and running with its old file; and with two old files, where the second machine's disk is intact or empty. tests/unit/consensus/test_replacement_counts.py.

@@ -65,7 +65,7 @@ I rejected a seal that reads the samples by column, without a record: by estimat
 | Transfer leadership before each snapshot | Not built. It adds a pause, and moves the role off the fastest machine |
 | **Copy a follower's** | Chosen. 0.4.0 had it, and it was [deleted](deleted-tuning.md) without a measurement at this size |
 
-The price is that the leader's disk then shares that follower's errors. A follower serves only a snapshot after which its checksum has matched a peer's, but a checksum covers only part of the state.
+The price is that the leader's disk then shares that follower's errors. A follower serves only a snapshot after which its checksum has matched a peer's, but a checksum covers only part of the state. [Both followers must now produce it](bug-249-memory-error-spreads.md).
 
 ### Mistake
 

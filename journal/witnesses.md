@@ -34,5 +34,5 @@ A new ledger starts 1 s later. One node's reboot waits for nothing. Each server 
 
 ## Limits
 
-A witness is up to 0.2 s behind, and 1.2 s after it is killed, so a shorter rollback goes unnoticed. If the only witness that knows better reports after the wait, the ledger has resumed. That server then exits and
+A witness that is killed forgets up to 1.2 s, so a shorter rollback then [goes unnoticed](bug-206-old-disks-roll-back.md). If the only witness that knows better reports after the wait, the ledger has resumed. That server then exits and
 the leader's status says why, provided that the leader still has that index in memory or a forced recovery followed it.
