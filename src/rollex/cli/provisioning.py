@@ -235,12 +235,23 @@ def rotate_credentials(
     print("Once every host has the new credentials, run `rollex credentials retire`.")
 
 
-def retire_credentials(config_path: ConfigOption = None) -> None:
+def retire_credentials(
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="Also if that locks out a running process.")
+    ] = False,
+    config_path: ConfigOption = None,
+) -> None:
     """Invalidate the secrets and manifest keys from before the last rotation."""
+    from rollex.cluster.outdated_hosts import check_secrets_are_installed
     from rollex.cluster.provisioning import rotation
+    from rollex.cluster.provisioning.directories import list_host_directories
+    from rollex.runtime import run_event_loop
 
     path = locate_config(config_path)
-    with _change_fleet(path, ["credentials", "retire"]):
+    with _change_fleet(path, ["credentials", "retire"]) as change:
+        if list_host_directories(path) and not (is_forced or change.is_resumed):
+            for address in run_event_loop(check_secrets_are_installed(load_command_config(path))):
+                print(f"The ledger node at {address} did not answer, so it was not checked.")
         hosts = rotation.retire_credentials(path)
     _print_hosts(hosts, _HOST_CREDENTIALS_PATH)
     print("A ledger node refuses the old secrets once it has the new credentials.")

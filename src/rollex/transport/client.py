@@ -76,6 +76,9 @@ class _ClientConnection(Connection):
         self._activity.progress_at = time.monotonic()
         if frame.kind == FrameKind.PROGRESS:
             return
+        if frame.kind == FrameKind.CHALLENGE:
+            self._send_proof(self._list_secrets(), self._nonces or b"")
+            return
         if frame.kind not in (FrameKind.REPLY, FrameKind.REFUSAL):
             raise RefusedError(Reason.MALFORMED, f"server sent frame kind {frame.kind}")
         refusal = decode_refusal(frame.body) if frame.kind == FrameKind.REFUSAL else None

@@ -123,6 +123,10 @@ class Connection(asyncio.BufferedProtocol, ABC):
         except RefusedError as error:
             self._fail_connection(error)
 
+    def _proves_newest_secret(self, frame: Frame) -> bool:
+        proofs = decode_message(_proof_decoder, frame.body)[2]
+        return self._find_secret(proofs, "client", self._nonces or b"") == self._list_secrets()[0]
+
     def _list_secrets(self) -> Sequence[bytes]:
         return self._security.list_secrets(self.role, self.host)
 

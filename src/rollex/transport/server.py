@@ -82,6 +82,13 @@ class ServerConnection(Connection):
         self._is_writable = asyncio.Event()
         self._is_writable.set()
         self._large_reply_slots = asyncio.Semaphore(MAX_CONCURRENT_LARGE_REPLIES)
+        self._challenges: list[asyncio.Future[bool]] = []
+
+    def send_challenge(self) -> asyncio.Future[bool]:
+        """The result is whether the client has the newest secret of its role."""
+        self._challenges.append(asyncio.get_running_loop().create_future())
+        self.write_frame(FrameKind.CHALLENGE)
+        return self._challenges[-1]
 
     @contextlib.asynccontextmanager
     async def reserve_large_reply(self) -> AsyncIterator[None]:
@@ -126,6 +133,8 @@ class ServerConnection(Connection):
             self._dispatch_request(frame.method, Request(self, None, frame.body))
         elif frame.kind == FrameKind.PING:
             self.write_frame(FrameKind.PONG)
+        elif frame.kind == FrameKind.PROOF and self._challenges:
+            self._challenges.pop(0).set_result(self._proves_newest_secret(frame))
         else:
             raise RefusedError(Reason.MALFORMED, f"client sent frame kind {frame.kind}")
 
@@ -219,6 +228,16 @@ class RpcServer:
             self._servers.append(server)
         self._drop_retired_connections()
         return format_address(host, self._servers[0].sockets[0].getsockname()[1])
+
+    async def list_outdated_clients(self, timeout_s: float) -> list[str]:
+        """Describe the clients that answer within `timeout_s`, and lack their newest secret."""
+        names = {
+            each.send_challenge(): f"{each.role} at {address[0]}"
+            for each in self.connections
+            if each.is_authenticated and (address := each.transport.get_extra_info("peername"))
+        }
+        answers = (await asyncio.wait(names, timeout=timeout_s))[0] if names else set()
+        return sorted({names[answer] for answer in answers if not answer.result()})
 
     def close(self) -> None:
         """Stop listening and drop every connection."""

@@ -175,7 +175,11 @@ async def test_an_upgraded_cluster_trains_through_a_rotation_of_every_key(tmp_pa
         hosts, security = [FRONT_HOST, *LEDGER_HOSTS], load_security(load_config(front))
         for command, order in (("prepare-root", hosts), ("rotate", hosts), ("retire", hosts[::-1])):
             await old_client.call(Method.GET_NODE_STATUS)
-            await run_rollex("credentials", command, "--config", operator)
+            if command == "retire":
+                error = await run_rollex("credentials", command, "--config", operator, exit_code=1)
+                assert "locked out: gateway at" in error.stderr
+            flags = ["--force"] * (command == "retire")
+            await run_rollex("credentials", command, *flags, "--config", operator)
             for path in (f"hosts/{host}/credentials" for host in order):
                 shutil.copytree(operator / path, fleet.directory / path, dirs_exist_ok=True)
                 await wait_for_steps()
@@ -209,6 +213,27 @@ async def test_an_upgraded_cluster_trains_through_a_rotation_of_every_key(tmp_pa
             return [w.consumed_count > 0 and not w.is_banned for w in workers] == [True, True]
 
         await poll_until(has_two_contributors)
+
+
+async def test_retire_waits_until_every_running_host_has_the_rotation(tmp_path):
+    async with open_fleet(tmp_path) as fleet:
+        operator = shutil.copytree(fleet.directory, tmp_path / "operator")
+        front = load_config(fleet.directory / "hosts" / FRONT_HOST)
+        client = RpcClient(front.ledger.replica_addresses[0], load_security(front, Role.LEARNER))
+        with contextlib.closing(client):
+            await client.call(Method.GET_NODE_STATUS)
+            await run_rollex("credentials", "rotate", "--config", operator)
+            for hosts, expected_name in (
+                (LEDGER_HOSTS[:2], f"the ledger node at {LEDGER_HOSTS[2]}"),
+                (LEDGER_HOSTS[2:], "locked out: learner at"),
+                ([FRONT_HOST], None),
+            ):
+                for path in (f"hosts/{host}/credentials" for host in hosts):
+                    shutil.copytree(operator / path, fleet.directory / path, dirs_exist_ok=True)
+                arguments = ["credentials", "retire", "--config", operator]
+                result = await run_rollex(*arguments, exit_code=int(bool(expected_name)))
+                assert expected_name is None or expected_name in result.stderr
+            assert "not checked" not in result.stdout
 
 
 async def test_a_released_directory_on_one_machine_needs_no_step(tmp_path):

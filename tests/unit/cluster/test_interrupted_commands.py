@@ -30,7 +30,9 @@ from tests.unit.cluster.test_rotation import DOCUMENT, build_invite
 HOSTS = {"ledger": ["a", "b", "c"], "gateway": ["c"], "verifier": ["v"], "learner": ["v"]}
 NEW_CELL = {"ledger": ["d", "e", "f"], "gateway": ["f"], "verifier": ["f"]}
 SHARED_CELL = {"ledger": ["a", "b", "c"], "gateway": ["c"], "verifier": ["v"]}
-ROOT_STEPS = [commands.prepare_root, commands.rotate_credentials, commands.retire_credentials]
+# `is_forced` keeps the command from connecting to those hosts.
+RETIRE_STEP = partial(commands.retire_credentials, is_forced=True)
+ROOT_STEPS = [commands.prepare_root, commands.rotate_credentials, RETIRE_STEP]
 
 
 def describe_fleet(directory, template):

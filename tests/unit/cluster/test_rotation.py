@@ -82,7 +82,7 @@ def test_workers_accept_a_rotation_from_a_copy_that_predates_two_others(tmp_path
         assert open_as_worker(tmp_path / "worker", invite, signer) == DOCUMENT
 
 
-@mark_known_issue("`retire` does not reach the hosts")
+@mark_known_issue("`retire` cannot check a host whose processes are stopped")
 async def test_retire_locks_out_no_host_that_missed_the_rotation(tmp_path):
     await run_rollex("init", fleet := tmp_path / "fleet", *INIT_FLAGS)
     installed = shutil.copytree(fleet / "hosts/b", tmp_path / "b")

@@ -51,6 +51,8 @@ class Method(IntEnum):
     REPORT_COMMIT_POINTS = 16
     # A follower takes its own snapshot at the given log index, and gives its chunks' digests.
     TAKE_SNAPSHOT = 17
+    # Gives the role and address of each connected client that lacks the node's newest secret.
+    LIST_OUTDATED_CLIENTS = 18
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only the DONE ones are followed by a result.

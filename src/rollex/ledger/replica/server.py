@@ -48,7 +48,7 @@ from rollex.ledger.replica.calls import (
 from rollex.ledger.replica.core import FULL_BATCH_BYTES, ReplicaCore
 from rollex.ledger.replica.directories import NodeDirectories
 from rollex.ledger.replica.divergence import DivergenceError
-from rollex.ledger.replica.peers import Peers
+from rollex.ledger.replica.peers import CALL_TIMEOUT_S, Peers
 from rollex.ledger.replica.permissions import decode_permission
 from rollex.ledger.replica.persistence import Persistence
 from rollex.ledger.replica.read_errors import (
@@ -286,6 +286,13 @@ class _Replica:
         }
         if (record_path := self._options.checkpoint_record_path) is not None:
             handlers[Method.WRITE_CHECKPOINT_RECORD] = partial(files.handle_write_file, record_path)
+
+        async def list_outdated_clients(request: Request) -> None:
+            request.reply(
+                msgspec.msgpack.encode(await server.list_outdated_clients(CALL_TIMEOUT_S))
+            )
+
+        handlers[Method.LIST_OUTDATED_CLIENTS] = list_outdated_clients
         security = self._options.security
         server = RpcServer(
             security,
