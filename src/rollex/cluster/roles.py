@@ -148,7 +148,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
     from rollex.ledger.replica.server import ReplicaOptions
 
     cell, record_name = config.get_own_cell(), f"{load_cell_id(config).hex()}-{node_index}"
-    start_records = config.source and config.source.path.parent / _START_RECORD_DIRECTORY_NAME
+    records = config.source.path.parent / _START_RECORD_DIRECTORY_NAME if config.source else None
     return ReplicaOptions(
         node_index=node_index,
         directory=config.get_node_directory(node_index) / REPLICA_DIRECTORY_NAME,
@@ -162,7 +162,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
         witness_wait_ms=_WITNESS_WAIT_MS,
         replacement_count=config.get_replacement_count(node_index),
         load_replacement_counts=create_count_loader(config),
-        start_record_path=start_records and start_records / record_name,
+        start_record_path=records / record_name if records else None,
     )
 
 
