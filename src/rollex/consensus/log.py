@@ -88,7 +88,7 @@ class Log:
     def ledger_id(self) -> int:
         """Tells apart the logs of one cluster that have equal positions and no common entry.
 
-        It is drawn at the first entry, or by a restore. It is 0 in a log from before 0.8.0.
+        It is drawn at the first entry, or by a restore. An upgrade derives it from the state.
         """
         if self.snapshot.index == 0 and self.last_index > 0:
             return self.get_entry(1).ledger_id

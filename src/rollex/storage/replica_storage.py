@@ -7,6 +7,8 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from rollex.consensus.durability import DurableState, Replay, Write
 from rollex.consensus.log import GENERATION_SIZE, Log, Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
@@ -21,6 +23,7 @@ from rollex.storage.missing_files import (
 )
 from rollex.storage.snapshot_files import SnapshotFiles
 from rollex.storage.unreadable_files import read_optional_file, report_unreadable
+from rollex.storage.upgrade_barrier import derive_ledger_id
 from rollex.storage.write_ahead_log import WriteAheadLog
 
 _LEDGER_ID_BYTES = 8
@@ -99,18 +102,25 @@ class ReplicaStorage:
         replay = Replay(marker)
         self._log.replay_records(replay)
         state, marked_ledger_id = replay.build_state(), int.from_bytes(suffix, "little")
+        chunks: list[bytes] = []
+        damage = None
+        try:
+            chunks = self.snapshots.read_chunks(state.snapshot)
+        except CorruptDataError as error:
+            damage = error
+        snapshot = state.snapshot = replace(
+            state.snapshot, ledger_id=state.snapshot.ledger_id or derive_ledger_id(chunks)
+        )
         if not replay.has_marked_record and _has_other_ledger(state, marked_ledger_id):
             # That ledger was founded on empty directories, as on unmounted volumes.
             for path in other_marker_paths:
                 path.unlink(missing_ok=True)
             self._marker.delete_marker()
             replay.marker = None
-            state = replay.build_state()
-        try:
-            chunks = self.snapshots.read_chunks(state.snapshot)
-        except CorruptDataError as error:
-            _logger.error("starting with an empty log: %s", error)
-            loaded, state, chunks = state, DurableState(state.term, state.voted_for), []
+            state = replace(replay.build_state(), snapshot=snapshot)
+        if damage is not None:
+            _logger.error("starting with an empty log: %s", damage)
+            loaded, state = state, DurableState(state.term, state.voted_for)
             state.has_witness = loaded.has_witness
             state.has_independent_witness = loaded.has_independent_witness
         state.is_current &= not is_store_lost
