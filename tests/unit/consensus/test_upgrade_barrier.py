@@ -7,7 +7,7 @@ import pytest
 
 from rollex.consensus.log import Entry, Snapshot
 from rollex.storage import write_ahead_log
-from rollex.storage.upgrade_barrier import needs_upgrade_barrier
+from rollex.storage.upgrade_barrier import derive_ledger_id, needs_upgrade_barrier
 from rollex.storage.write_ahead_log import has_earlier_format
 from tests.unit.consensus.test_storage import (
     create_entries,
@@ -18,6 +18,8 @@ from tests.unit.consensus.test_storage import (
 
 SNAPSHOT = Snapshot(3, 1, 0, chunk_count=1)
 BARRIER_CHUNKS = [msgspec.msgpack.encode((5, {}, True))]
+# As this release loads it.
+UPGRADED_SNAPSHOT = msgspec.structs.replace(SNAPSHOT, ledger_id=derive_ledger_id(BARRIER_CHUNKS))
 # With it, a leader begins its term.
 EMPTY_ENTRY = Entry(2, 0, b"")
 
@@ -60,17 +62,17 @@ def test_damaged_barrier_snapshot_is_refused(tmp_path):
 @pytest.mark.parametrize(
     "write",
     [
-        create_write(5, create_entries(2, 1), SNAPSHOT),
+        create_write(5, create_entries(2, 1), UPGRADED_SNAPSHOT),
         create_write(10, [], Snapshot(9, 2, 0, chunk_count=1), [b"state of this release"]),
     ],
 )
 def test_format_rises_only_with_the_first_command_or_snapshot(tmp_path, write):
     write_released_log(tmp_path, BARRIER_CHUNKS, [])
-    perform_writes(tmp_path, create_write(4, [EMPTY_ENTRY], SNAPSHOT))
+    perform_writes(tmp_path, create_write(4, [EMPTY_ENTRY], UPGRADED_SNAPSHOT))
     assert has_earlier_format(tmp_path / "data")
     assert not needs_upgrade_barrier(tmp_path / "data", b"cluster")
 
-    perform_writes(tmp_path, create_write(5, [], SNAPSHOT), write)
+    perform_writes(tmp_path, create_write(5, [], UPGRADED_SNAPSHOT), write)
 
     assert not has_earlier_format(tmp_path / "data")
     assert not needs_upgrade_barrier(tmp_path / "data", b"cluster")
