@@ -7,11 +7,11 @@ import pytest
 from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.cell.verification import repeats
 from rollex.exchange.cell.verification.blocked import REPEAT_TIMEOUT_MS
-from rollex.protocol.commands import Certainty, ClearVoter, EndRun, Outcome
+from rollex.protocol.commands import Certainty, ClearVoter, EndRun, Outcome, ReportVerdicts, Verdict
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import check_invariants
 from tests.support.known_issues import mark_known_issue
-from tests.support.voters import FIRST, SECOND, THIRD, Scenario
+from tests.support.voters import FIRST, SECOND, THIRD, Scenario, get_verifier_id
 
 PASS, FAIL, DOUBTFUL, ERROR = Outcome
 each_kind = pytest.mark.parametrize("is_audit", [False, True], ids=["rescore", "audit"])
@@ -74,20 +74,36 @@ def test_lenient_host_gets_no_forgery_trained_on(is_audit, is_busy):
 
 @pytest.mark.parametrize(
     ("is_audit", "passes_per_s", "expected_count"),
-    [(False, 10, 300), (False, 100, 90), (True, 2, 300), (True, 20, 90)],
+    [(False, 400, 1200), (False, 5000, 550), (True, 80, 1200), (True, 500, 265)],
 )
 def test_repeats_follow_their_budget(is_audit, passes_per_s, expected_count):
-    scenario, count = Scenario(is_audit, "ab", standby_hosts="b"), 0
+    scenario, count = Scenario(is_audit, "ab", standby_hosts="b", max_batch_samples=2048), 0
     scenario.cast_vote(FIRST, PASS)
-    for _ in range(30):
+    scenario.take_and_vote(SECOND, PASS)
+
+    def report_passes(host, samples, kind):
+        verdicts = [Verdict(each.sample_id, kind, PASS, 1.0, "scored") for each in samples]
+        scenario.apply(ReportVerdicts(host, get_verifier_id(host), verdicts))
+
+    for _ in range(120):
         scenario.advance_time_while_online(10 / passes_per_s)
         leases = scenario.volunteer.submit_samples(10)
         scenario.poll_checks(FIRST, 10, 10)
         for kind in {False, is_audit}:
-            scenario.cast_votes(FIRST, leases, kind)
+            report_passes(FIRST, leases, kind)
         count += len(samples := scenario.take_samples(SECOND))
-        scenario.cast_votes(SECOND, samples, is_audit)
-    assert 0.75 * expected_count < count < 1.25 * expected_count
+        report_passes(SECOND, samples, is_audit)
+    check_invariants(scenario.state)
+    assert count == 1200 if expected_count == 1200 else 0.75 < count / expected_count < 1.25
+
+
+@pytest.mark.parametrize(("standby_hosts", "expected_count"), [("b", 40), ("", 2)])
+def test_repeats_of_long_audits_fill_the_slots_of_standbys_only(standby_hosts, expected_count):
+    scenario = Scenario(True, "ab", standby_hosts=standby_hosts)
+    scenario.poll_checks(SECOND, capacity=40)
+    scenario.verification.audit_latency_ms = 6000.0
+    interval_ms = repeats._compute_budget_interval_ms(scenario.verification, True)
+    assert 6000 / interval_ms == expected_count
 
 
 @each_repeat

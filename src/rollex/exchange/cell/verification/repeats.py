@@ -1,4 +1,4 @@
-"""A second host repeats a secret share of the checks that one vote has passed.
+"""A second host repeats the checks that one vote has passed, or in a busy cell a secret share.
 
 A host that confirms false claims is then contradicted and outvoted. No sample waits for a repeat,
 since a standby may be far slower than the first host (journal/repeated-checks.md).
@@ -15,15 +15,16 @@ from rollex.protocol.commands import Verdict
 
 # By `is_audit`. Honest workers' scores also expose a wrong scorer, and every sample is rescored.
 REPEAT_RATES = 1 / 64, 1 / 16
-# By `is_audit`. A cell with few checks repeats more than that share: about one in each interval.
-_BUDGET_INTERVALS_MS = 50, 250
-# Long audits have a longer interval, so that those repeats occupy this many slots.
-_BUDGET_SLOT_COUNT = 2
-# The share falls from 1 to its floor as the repeats get this many intervals ahead of the clock.
-_BUDGET_BURST_COUNT = 32
-# The share is at its floor while this many wait for the other hosts.
-_MAX_BUDGET_QUEUED_COUNT = 8
-# By `is_audit`. While this many wait for the other hosts, no further one starts.
+# By `is_audit`. A cell repeats every pass up to one in each interval, and beyond that as many.
+# A repeat takes the applier about 25 us.
+_BUDGET_INTERVALS_MS = 2, 10
+# Long audits have a longer interval, so that repeats occupy the standbys' slots, or this many.
+_MIN_BUDGET_SLOT_COUNT = 2
+# By `is_audit`. The share is 1 until the repeats are this many intervals ahead of the clock, and at
+# its floor when they are twice as many ahead.
+_BUDGET_BURST_COUNTS = 256, 16
+# By `is_audit`. While this many wait for the other hosts, no further one starts. From half as many,
+# the share is at its floor.
 _MAX_QUEUED_COUNTS = 256, 16
 # The last 13 bits of a rescore's `audit_draw`, which are independent of its other uses.
 _DRAW_SCALE = 2.0**40
@@ -45,14 +46,17 @@ def start_repeats(
     queued_count = sum(len(queue) for key, queue in queues if key.kind is AuditKind.REPEAT)
     interval_ms = _compute_budget_interval_ms(verification, is_audit)
     debt_ms = max(0, verification.repeat_debt_end_ms[is_audit] - time_ms)
-    rate = REPEAT_RATES[is_audit]
-    if queued_count < _MAX_BUDGET_QUEUED_COUNT:
-        unused_count = _BUDGET_BURST_COUNT - debt_ms / interval_ms
-        rate = max(rate, unused_count / max(_BUDGET_BURST_COUNT, len(passed)))
+    rate, burst_count = REPEAT_RATES[is_audit], _BUDGET_BURST_COUNTS[is_audit]
+    free_count = max(0, _MAX_QUEUED_COUNTS[is_audit] - queued_count)
+    if queued_count < free_count:
+        unused_count = 2 * burst_count - debt_ms / interval_ms
+        rate = max(
+            rate, min(unused_count / burst_count, min(unused_count, free_count) / len(passed))
+        )
     drawn = [each for each, draw in zip(passed, draws, strict=True) if draw < rate]
-    debt_ms = min(debt_ms + len(drawn) * interval_ms, 2 * _BUDGET_BURST_COUNT * interval_ms)
+    debt_ms = min(debt_ms + len(drawn) * interval_ms, 4 * burst_count * interval_ms)
     verification.repeat_debt_end_ms[is_audit] = time_ms + debt_ms
-    for sample_id, check, vote in drawn[: max(0, _MAX_QUEUED_COUNTS[is_audit] - queued_count)]:
+    for sample_id, check, vote in drawn[:free_count]:
         sample = find_unsealed_sample(state, sample_id)
         # A later verdict of the same report may have reopened it.
         if sample is not None and sample_id not in verification.get_checks(is_audit):
@@ -71,5 +75,12 @@ def start_repeats(
 
 
 def _compute_budget_interval_ms(verification: VerificationState, is_audit: bool) -> int:
-    latency_ms = verification.audit_latency_ms if is_audit else 0.0
-    return max(_BUDGET_INTERVALS_MS[is_audit], int(latency_ms / _BUDGET_SLOT_COUNT))
+    if not is_audit:
+        return _BUDGET_INTERVALS_MS[False]
+    slot_count = sum(
+        verifier.audit_capacity
+        for verifier in verification.list_verifiers(True)
+        if verification.voters[verifier.host].is_standby
+    )
+    interval_ms = verification.audit_latency_ms / max(_MIN_BUDGET_SLOT_COUNT, slot_count)
+    return max(_BUDGET_INTERVALS_MS[True], int(interval_ms))
