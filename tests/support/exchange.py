@@ -486,9 +486,7 @@ def check_invariants(state):
     for group in state.scheduling.groups.values():
         if (claim := group.whole_claim) and group.claimed_count == claim.statistics.count:
             members = list_claimed_samples(state, msgspec.msgpack.decode(claim.encoded_ids))
-            expected = describe_whole_claim(state, group, members)
-            # A claim from a format-6 snapshot has no prefixes.
-            assert claim in (expected, msgspec.structs.replace(expected, key_prefixes=b""))
+            assert claim == describe_whole_claim(state, group, members)
             assert claim.statistics.count == group.unfinished_count and group.first_part is None
 
     check_verification(state, acknowledged)
