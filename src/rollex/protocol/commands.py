@@ -189,6 +189,8 @@ class Checks(Struct):
     weights_hashes: dict[int, bytes] = {}
     # The rescores that may still ban, and so need a vote even if their samples have ended.
     suspected_rescore_ids: list[int] = []
+    # Whether no other host votes on `audits`, so that one mismatch bans.
+    is_only_auditor: bool = False
 
 
 class TakeChecks(Command[Checks]):

@@ -16,7 +16,7 @@ from rollex.protocol.errors import RefusedError, RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
-from rollex.verifier.leases import Leases
+from rollex.verifier.leases import Lease, Leases
 from rollex.verifier.prefixes import PrefixBudget
 from rollex.verifier.probes import PolicyTest, ProbeError
 from rollex.verifier.self_test import ErrorTest, SelfTest
@@ -165,7 +165,30 @@ class Auditor:
                         return list(map(_replace_by_error, samples, verdicts))
                     lease.started_at = time.monotonic()
                     indexes = [i for i, v in enumerate(verdicts) if v.outcome is Outcome.FAIL]
-                    return await repeat_checks(samples, payloads, verdicts, indexes, reexecute)
+                    verdicts = await repeat_checks(samples, payloads, verdicts, indexes, reexecute)
+                    if checks.is_only_auditor and indexes:
+                        return await self._confirm_failures(pin, batch, verdicts, lease)
+                    return verdicts
+
+    async def _confirm_failures(
+        self, pin: _Pin, batch: CheckBatch, verdicts: list[Verdict], lease: Lease
+    ) -> list[Verdict]:
+        """No other host votes, so the decoder gives the second result. One for a worker bans it."""
+        results, failed_worker_ids = [], set()
+        for sample, payload, verdict in zip(batch.samples, batch.payloads, verdicts, strict=True):
+            outcome = verdict.outcome
+            if outcome is Outcome.FAIL and sample.worker_id not in failed_worker_ids:
+                weights, lease.started_at = await pin.pin_version(sample.version), time.monotonic()
+                outcome = await self._policy_test.regenerate_sample(weights, sample, payload)
+            if outcome is Outcome.FAIL:
+                failed_worker_ids.add(sample.worker_id)
+            if outcome is verdict.outcome:
+                results.append(verdict)
+                continue
+            detail = f"this machine's audit contradicts its own decoder: {verdict.detail}"
+            logger.error("sample %d: %s; repair this verifier host", sample.sample_id, detail)
+            results.append(create_verdict(sample, True, outcome, detail))
+        return results
 
     async def _test_before_first_audit(self, pin: _Pin, sample: Sample) -> None:
         """The policy has had no payload yet, so none can be the cause of an error.

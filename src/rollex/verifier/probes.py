@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from rollex.execution.interface import Failure, Job, Runner
 from rollex.policies.interface import Agreement, Comparison
+from rollex.protocol.commands import Outcome
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation, Payload, decode_accepted_payload, encode_payload
 from rollex.protocol.run import Problem, SamplingParameters
@@ -31,6 +32,8 @@ _MAX_ATTEMPT_COUNT = 4
 _ALTERED_TIME_SHARE = 0.02
 # Fewer altered tokens could all be near ties, which a floating-point policy accepts.
 _MIN_ALTERED_TOKEN_COUNT = 8
+# A regenerated sample is this much longer in each round, so that an early difference ends it early.
+_LENGTH_FACTOR = 4
 
 
 class ProbeError(Exception):
@@ -98,6 +101,47 @@ class PolicyTest:
                 "the policy passes a sample whose tokens were altered; as a verifier it would "
                 "confirm forgeries"
             )
+
+    async def regenerate_sample(self, weights: Weights, sample: Sample, payload: bytes) -> Outcome:
+        """Return the outcome of `sample`, whose audit has failed, by the decoder's code path.
+
+        `weights` are of its first version. A fault of audits that depends on the problem or the
+        length then gives PASS if the decoder reproduces `payload`, and otherwise ERROR.
+        """
+        claimed = decode_accepted_payload(payload).generation
+        problem, sampling = self._problems[sample.problem_index], sample.sampling or self._sampling
+        # The decoder here has one version and no tool.
+        shared_count = min(
+            len(claimed.token_ids),
+            *(each.token_count for each in claimed.segments[:1]),
+            *(each.position for each in claimed.observations[:1]),
+            sampling.max_tokens,
+        )
+        job = Job(PROBE_SAMPLE_ID, 0, Problem(problem.prompt, None), sample.seed, sampling)
+        job = replace(job, position_seeds=build_position_seeds(sample.seed, sample.noise_key))
+        limit, is_whole = SHORT_TOKEN_COUNT, False
+        while not is_whole:
+            job = replace(
+                job, sampling=replace(sampling, max_tokens=min(limit, sampling.max_tokens))
+            )
+            if isinstance(probe := await self._generate_probe(weights, job), Failure):
+                return Outcome.FAIL
+            token_ids = probe.generation.token_ids
+            is_whole = len(token_ids) < limit or limit >= sampling.max_tokens
+            # A policy may end a truncated sample with other tokens.
+            count = shared_count if is_whole else min(shared_count, limit // 2)
+            if not np.array_equal(token_ids[:count], claimed.token_ids[:count]):
+                return Outcome.FAIL
+            if limit > len(claimed.token_ids) * 2:
+                break
+            limit *= _LENGTH_FACTOR
+        own, expected = (
+            encode_payload(Payload(each, None)) for each in (probe.generation, claimed)
+        )
+        if own == expected and problem.tool is None:
+            return Outcome.PASS
+        is_faulty = _find_result(await self._audit(weights, probe), Agreement.MISMATCH)
+        return Outcome.ERROR if is_faulty else Outcome.FAIL
 
     def _create_job(self, sample: Sample, problem_index: int, is_full_length: bool) -> Job:
         sampling, seed = sample.sampling or self._sampling, secrets.randbits(63)

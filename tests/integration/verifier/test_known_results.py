@@ -8,15 +8,20 @@ from msgspec.structs import replace
 
 from rollex.environments.interface import Score
 from rollex.execution.inline import InlineRunner
-from rollex.execution.interface import Failure
+from rollex.execution.interface import Failure, Job
 from rollex.policies.interface import Agreement, Comparison, GenerationRequest
+from rollex.policies.synthetic import SyntheticPolicy
 from rollex.policies.transformer.decoder import TransformerDecoder
 from rollex.policies.transformer.policy import TransformerPolicy
 from rollex.policies.transformer.tensors import build_fixed_weights
+from rollex.protocol.commands import Outcome
 from rollex.protocol.errors import CorruptDataError
-from rollex.protocol.payloads import decode_payload
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import Payload, decode_payload, encode_payload
 from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.samples import SampleState
+from rollex.protocol.seeds import KEY_BYTES, build_position_seeds
+from rollex.protocol.segments import Segment
 from rollex.verifier import probes
 from rollex.verifier.known_scores import FILE_NAME
 from rollex.verifier.service import VerifierOptions, run_verifier
@@ -183,3 +188,34 @@ async def test_policy_that_audits_without_the_position_seeds_fails_its_test(keep
         except probes.ProbeError as error:
             failure_count += "position_seeds" in str(error)
     assert bool(failure_count) != keeps_position_seeds
+
+
+@pytest.mark.parametrize(
+    ("has_segments", "is_faulty", "expected"),
+    [(False, True, Outcome.PASS), (True, True, Outcome.ERROR), (True, False, Outcome.FAIL)],
+)
+async def test_regenerated_sample_exposes_audits_that_fail_on_long_samples(
+    has_segments, is_faulty, expected
+):
+    class LengthFaultPolicy(SyntheticPolicy):
+        def verify_tokens(self, weights, requests, generations):
+            if is_faulty and len(generations[0].token_ids) > probes.SHORT_TOKEN_COUNT:
+                return [AUDIT_FAULTS["strict"]]
+            return super().verify_tokens(weights, requests, generations)
+
+    sampling, weights = SamplingParameters(2000), Weights(0, bytes(32), b"")
+    policy, problem = LengthFaultPolicy(median_tokens=500), Problem("problem 0", None)
+    sample = replace(SAMPLE, problem_index=0, sampling=None, noise_key=bytes(KEY_BYTES))
+    seeds = build_position_seeds(sample.seed, sample.noise_key)
+    runner = InlineRunner(policy, None, sampling)
+    job = Job(1, 0, problem, sample.seed, sampling, position_seeds=seeds)
+    generation = decode_payload(await runner.generate_probe(weights, job)).generation
+    count = len(generation.token_ids)
+    assert count > 100
+    if has_segments:
+        token_ids, segments = generation.token_ids.copy(), (Segment(0, 50), Segment(1, count - 50))
+        token_ids[50:] ^= 1
+        generation = replace(generation, token_ids=token_ids, segments=segments)
+    subject = probes.PolicyTest(runner, [problem], sampling)
+    payload = encode_payload(Payload(generation, None))
+    assert await subject.regenerate_sample(weights, sample, payload) is expected

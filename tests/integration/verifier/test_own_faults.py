@@ -18,6 +18,7 @@ from rollex.verifier.probes import PROBE_SAMPLE_ID
 from rollex.verifier.self_test import MachineFaultError
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.weights import VerifierWeights
+from tests.integration.verifier.test_votes import alter_next_generation, forge_first_token
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -59,8 +60,11 @@ def change_fingerprint(runner, _buffer):
     runner.wrong_fingerprint = bytes(32)
 
 
-async def audit_one_sample(cluster, directory, cause_fault):
-    await cluster.add_volunteer().submit_samples()
+async def audit_one_sample(cluster, directory, cause_fault, is_forged=False):
+    volunteer = cluster.add_volunteer()
+    if is_forged:
+        await alter_next_generation(volunteer, forge_first_token)
+    await volunteer.submit_samples()
     create_runner = partial(
         create_inline_runner, runner_type=MismatchingRunner, cause_fault=cause_fault
     )
@@ -104,7 +108,7 @@ async def test_faulty_verifier_exits_without_a_verdict(tmp_path, cause_fault, me
 
 async def test_intact_verifier_reports_a_mismatch(tmp_path):
     async with open_memory_cluster(verification=VerificationSettings()) as cluster:
-        task = asyncio.create_task(audit_one_sample(cluster, tmp_path, lambda *_: None))
+        task = asyncio.create_task(audit_one_sample(cluster, tmp_path, lambda *_: None, True))
         await wait_until(lambda: cluster.state.bans)
         assert not task.done()
         await cancel_task(task)

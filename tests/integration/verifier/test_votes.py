@@ -20,7 +20,7 @@ from rollex.protocol.queries import GetRun
 from rollex.protocol.run import ScoringCases
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
-from rollex.verifier import leases, self_test, weights
+from rollex.verifier import leases, probes, self_test, weights
 from rollex.verifier.probes import PROBE_SAMPLE_ID
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
@@ -81,6 +81,31 @@ async def run_host(cluster, host="a", peers=(), is_standby=False, **scripts):
 
 async def wait_for_verified(cluster, count):
     await wait_until(lambda: cluster.state.state_counts[SampleState.VERIFIED] == count)
+
+
+async def alter_next_generation(volunteer, alter):
+    await volunteer.wait_for_running()
+    policy = volunteer.runner._engine.policy
+
+    def generate_altered(weights, requests):
+        del policy.generate_tokens
+        generations = policy.generate_tokens(weights, requests)
+        alter(generations[0])
+        return generations
+
+    policy.generate_tokens = generate_altered
+
+
+def forge_first_token(generation):
+    generation.token_ids[0] ^= 1
+
+
+def forge_last_token(generation):
+    generation.token_ids[-1] ^= 1
+
+
+def flip_one_bit(generation):
+    generation.log_probabilities.view("u4")[0] ^= 1
 
 
 def list_rewards(cluster, volunteer):
@@ -308,7 +333,8 @@ async def test_idle_host_downloads_the_weights_that_its_vote_will_need(monkeypat
 
 async def test_audit_of_an_expired_sample_outlasts_a_slow_read_of_its_payload(monkeypatch):
     async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
-        await (volunteer := cluster.add_volunteer()).submit_samples()
+        await alter_next_generation(volunteer := cluster.add_volunteer(), forge_first_token)
+        await volunteer.submit_samples()
         sample = cluster.state.samples[volunteer.acknowledged_ids[0]]
         digest, get_blobs = sample.payload_digest, cluster.stores.get_blobs
 
@@ -319,7 +345,7 @@ async def test_audit_of_an_expired_sample_outlasts_a_slow_read_of_its_payload(mo
         monkeypatch.setattr(cluster.stores, "get_blobs", read_slowly)
         await cluster.publish_versions(cluster.state.settings.context_lag_limit + 1)
         assert sample.state is SampleState.EXPIRED
-        async with run_host(cluster, audits=[MISMATCH] * 2):
+        async with run_host(cluster):
             await wait_until(lambda: cluster.state.bans)
 
 
@@ -343,26 +369,37 @@ async def wait_for_decision(cluster):
 @mark_known_issue("a worker does not audit its own samples, so one flipped bit bans it")
 async def test_one_flipped_bit_on_an_honest_machine_does_not_ban_it():
     async with open_memory_cluster(verification=ALL_AUDITS) as cluster, run_host(cluster):
-        await (volunteer := cluster.add_volunteer()).wait_for_running()
-        policy = volunteer.runner._engine.policy
-
-        def generate_with_fault(weights, requests):
-            del policy.generate_tokens
-            generations = policy.generate_tokens(weights, requests)
-            generations[0].log_probabilities.view("u4")[0] ^= 1
-            return generations
-
-        policy.generate_tokens = generate_with_fault
+        await alter_next_generation(volunteer := cluster.add_volunteer(), flip_one_bit)
         volunteer.permit_batches(2)
         await wait_for_decision(cluster)
         assert not cluster.state.bans
 
 
-@mark_known_issue("a cell's only host is trusted for a fault that its self-test misses")
 async def test_only_host_that_fails_real_samples_and_passes_its_own_bans_nobody():
     async with (
         open_memory_cluster(verification=ALL_AUDITS) as cluster,
         run_host(cluster, audits=[MISMATCH] * 2),
+    ):
+        await cluster.add_volunteer().submit_samples()
+        await wait_for_decision(cluster)
+        assert not cluster.state.bans
+
+
+@pytest.mark.parametrize("alter", [forge_first_token, forge_last_token, flip_one_bit])
+async def test_only_host_bans_for_a_sample_that_its_decoder_does_not_reproduce(monkeypatch, alter):
+    monkeypatch.setattr(probes, "SHORT_TOKEN_COUNT", 2)
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster, run_host(cluster):
+        await alter_next_generation(volunteer := cluster.add_volunteer(), alter)
+        volunteer.permit_batches()
+        await wait_for_decision(cluster)
+        assert cluster.state.bans
+
+
+@mark_known_issue("a scorer has no second code path, and no other host votes")
+async def test_only_host_whose_scorer_is_wrong_on_one_problem_bans_nobody():
+    async with (
+        open_memory_cluster() as cluster,
+        run_host(cluster, scores=[Score(-1.0)] * 2),
     ):
         await cluster.add_volunteer().submit_samples()
         await wait_for_decision(cluster)

@@ -275,4 +275,5 @@ def _describe_checks(state: CellState, verifier: Verifier) -> Checks:
         sum(not check.is_suspected for check in spare_audits),
         dict(state.weights_hashes) if assigned_audits else {},
         [key for key in suspected_ids if key in rescores and rescores[key].is_suspected],
+        bool(assigned_audits) and verification.count_voters(True) == 1,
     )
