@@ -153,12 +153,20 @@ def test_any_session_gets_queued_tasks_once_the_retries_stop():
     assert count_retries(harness.add_volunteer().request_grant(4), task_ids) == 4
 
 
-@pytest.mark.parametrize("delivered_count", [0, 1, 2])
-def test_earlier_deliveries_suffice_if_an_overdue_step_admits_no_new_task(delivered_count):
+@pytest.mark.parametrize("delivered_count", [0, 2, 1000])
+def test_overdue_step_gives_a_session_without_credit_new_tasks_and_no_queued_one(delivered_count):
     harness, _, task_ids = create_retry_queue(max_batch_samples=16)
+    harness.verify_all()
     scheduling, reconnected = harness.state.scheduling, harness.add_volunteer()
     harness.state.workers[reconnected.worker_id].acknowledged_count = delivered_count
     scheduling.task_limit, scheduling.training_ms = scheduling.unfinished_task_count, 60_000
+    harness.advance_time()
     assert not reconnected.request_grant(2).leases
     scheduling.step_duration_ms = 6000
-    assert count_retries(reconnected.request_grant(2), task_ids) == delivered_count
+    harness.advance_time()
+    grant = reconnected.request_grant(2)
+    assert (len(grant.leases), count_retries(grant, task_ids)) == (2, 0)
+    for lease in grant.leases:
+        reconnected.submit(lease)
+    assert count_retries(reconnected.request_grant(4), task_ids) == 2
+    check_invariants(harness.state)

@@ -186,7 +186,7 @@ class Offer:
         state, session = self._state, self._session
         if group.avoided_worker_id is not None:
             is_overdue = group.opened_at_ms <= _compute_overdue_time_ms(state)
-            if is_overdue and not _must_wait_for_credit(state, session):
+            if is_overdue and (session.delivery_credit or not _is_retry_queue_moving(state)):
                 return True
             # Not after a timeout: the worker may still reveal the lost lease's sample.
             if state.scheduling.online_worker_count == 1 and group.reported_failures:
@@ -203,17 +203,26 @@ class Offer:
 
 
 def update_unassignable_tasks(state: CellState) -> None:
-    """A session with tools takes these groups before it opens others, which bounds their number."""
+    """Count the overdue groups that idle sessions may be unable to take, so others replace them.
+
+    A session that can take these does so before it opens others, which bounds their number.
+    """
     run, scheduling = state.run, state.scheduling
-    scheduling.unassignable_task_count = 0
+    # A few slow sessions with delivery credits must not keep a reconnected fleet idle.
+    is_reserved = _is_retry_queue_moving(state) and is_step_overdue(state)
+    group_ids = set(scheduling.reopened_group_ids if is_reserved else ())
     if run and any(each.needs_tools for each in run.problem_sets) and has_sets_without_tools(state):
-        group_ids = scheduling.open_group_ids | scheduling.reopened_group_ids
-        overdue_at_ms = _compute_overdue_time_ms(state)
-        scheduling.unassignable_task_count = sum(
-            group.unfinished_count
-            for group in map(scheduling.groups.__getitem__, group_ids)
-            if group.opened_at_ms <= overdue_at_ms and run.needs_tools(group.problem_index)
-        )
+        group_ids |= {
+            key
+            for key in scheduling.open_group_ids | scheduling.reopened_group_ids
+            if run.needs_tools(scheduling.groups[key].problem_index)
+        }
+    overdue_at_ms = _compute_overdue_time_ms(state)
+    scheduling.unassignable_task_count = sum(
+        group.unfinished_count
+        for group in map(scheduling.groups.__getitem__, group_ids)
+        if group.opened_at_ms <= overdue_at_ms
+    )
 
 
 def _compute_overdue_time_ms(state: CellState) -> int:
@@ -221,19 +230,10 @@ def _compute_overdue_time_ms(state: CellState) -> int:
     return state.time_ms - min(_MAX_MATCHING_WAIT_MS, state.scheduling.step_duration_ms)
 
 
-def _must_wait_for_credit(state: CellState, session: Session) -> bool:
-    """Return whether the overdue groups are only queued for sessions that deliver.
-
-    Other sessions get new tasks meanwhile. If there are none and the step is overdue, a worker's
-    earlier deliveries suffice, so that a few slow sessions cannot keep a reconnected fleet idle.
-    """
+def _is_retry_queue_moving(state: CellState) -> bool:
+    """The overdue groups are then only for sessions that deliver. Others get new tasks."""
     retry_at_ms = state.scheduling.last_retry_at_ms
-    is_queue_moving = retry_at_ms is not None and retry_at_ms > _compute_overdue_time_ms(state)
-    if session.delivery_credit or not is_queue_moving:
-        return False
-    worker = state.workers[session.worker_id]
-    is_proven = len(session.leases) < worker.acknowledged_count and is_reliable(worker)
-    return not (is_proven and is_step_overdue(state) and find_admission_block(state))
+    return retry_at_ms is not None and retry_at_ms > _compute_overdue_time_ms(state)
 
 
 def _can_retry_group(state: CellState, session: Session, group: Group, is_drawn: bool) -> bool:

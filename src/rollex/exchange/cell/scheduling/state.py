@@ -245,7 +245,7 @@ class SchedulingState(Struct):
     # Of the last step with samples of this cell: its duration less the learner's wait, and those.
     training_ms: int = 0
     last_consumed_count: int = 0
-    # As of the last tick, the unfinished tasks of the groups that wait for a session with tools.
+    # As of the last tick, the unfinished tasks of the groups that wait for tools or for a credit.
     unassignable_task_count: int = 0
     probation_lease_count: int = 0
     mean_tokens_per_ms: float = 0.0

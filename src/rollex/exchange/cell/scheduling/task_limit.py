@@ -43,7 +43,7 @@ def compute_task_limit(state: CellState) -> float:
 
 
 def count_active_tasks(state: CellState) -> int:
-    """Groups that wait for a session with tools do not count, so other sets can replace them."""
+    """Groups that wait for tools or for a delivery credit do not count, so others replace them."""
     return max(0, state.scheduling.unfinished_task_count - state.scheduling.unassignable_task_count)
 
 
