@@ -42,6 +42,21 @@ def test_worker_whose_samples_are_all_rejected_is_throttled(is_audit, outcome):
     assert scenario.state.totals.closed_task_count < scenario.worker.acknowledged_count / 6
 
 
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_only_verified_deliveries_end_the_throttle_for_rejections(is_repaired):
+    scenario = Scenario(False, "a")
+    assert deliver_until_throttled(scenario, lambda _: abstain(scenario, DOUBTFUL))
+    scenario.advance_time_while_online(scenario.worker.throttled_until_ms / 1000)
+    for _ in range(600):
+        scenario.skip_reissue_wait()
+        for lease in scenario.volunteer.request_grant(1).leases:
+            scenario.volunteer.submit(lease)
+            if is_repaired:
+                scenario.cast_votes(FIRST, scenario.take_samples(FIRST), False)
+                scenario.consume()
+    assert bool(scenario.worker.throttle_level) != is_repaired
+
+
 def test_worker_with_a_third_of_its_samples_rejected_is_not_throttled():
     scenario = Scenario(False, "a")
 

@@ -93,7 +93,7 @@ def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> 
         # Losing all of these would keep it within the rate that is not throttled.
         earned_count = worker.throttle_credit // _DELIVERIES_PER_LOSS // len(worker.session_ids)
         limit = max(1, slot_count >> worker.throttle_level, min(earned_count, slot_count))
-        limit = max(limit, worker.min_lease_limit)
+        limit = max(limit, worker.min_lease_limit) - _count_doubted_samples(state, worker)
     else:
         # Per slot: one prefetched, one generating, one being scored and one being submitted.
         limit = 4 * session.slot_count + 8
@@ -101,6 +101,19 @@ def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> 
             limit = min(limit, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
     remaining_capacity = limit - len(session.leases)
     return remaining_capacity if remaining_capacity > 0 else 0
+
+
+def _count_doubted_samples(state: CellState, worker: Worker) -> int:
+    """While a worker has a rejection debt, its unverified samples count as leases.
+
+    Otherwise a burst of deliveries would end its throttle before their rejections arrive.
+    """
+    verification, sample_ids = state.verification, worker.unverified_ids
+    debt = verification.rejection_debts.get(worker.worker_id)
+    if debt is None or not debt.compute_amount(worker.acknowledged_count - len(sample_ids)):
+        return 0
+    # One that waits for an offline host may end only with a new version.
+    return sum(not verification.skipped_rescores.get(key) for key in sample_ids)
 
 
 def get_fleet_window(state: CellState) -> float:

@@ -13,7 +13,6 @@ from rollex.protocol.samples import Sample
 REJECTION_DEBT = 1.0
 # An honest worker reports an exact score wrongly only after a timeout.
 FALSE_SCORE_DEBT = 4.0
-_PAYMENT_PER_SAMPLE = 0.5
 # A debt up to this, and one faulty problem's group, is no sign against the worker.
 _MAX_CREDIBLE_DEBT = 4
 _THROTTLE_TO_CREDIBLE_RATIO = 2
@@ -55,7 +54,5 @@ def charge_rejection(state: CellState, worker: Worker) -> None:
 
 
 def _compute_debt(state: CellState, worker: Worker) -> float:
-    if (debt := state.verification.rejection_debts.get(worker.worker_id)) is None:
-        return 0.0
-    sample_count = worker.acknowledged_count - debt.acknowledged_count
-    return max(0.0, debt.amount - _PAYMENT_PER_SAMPLE * sample_count)
+    debt = state.verification.rejection_debts.get(worker.worker_id)
+    return 0.0 if debt is None else debt.compute_amount(worker.acknowledged_count)

@@ -9,6 +9,8 @@ from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.records import Trust, UndecidedChecks
 from rollex.protocol.samples import Sample
 
+_DEBT_PAYMENT_PER_SAMPLE = 0.5
+
 
 class AuditKind(IntEnum):
     """Why a sample is re-executed, in order of priority."""
@@ -150,6 +152,10 @@ class RejectionDebt(Struct, frozen=True, array_like=True, gc=False):
 
     amount: float
     acknowledged_count: int
+
+    def compute_amount(self, acknowledged_count: int) -> float:
+        sample_count = acknowledged_count - self.acknowledged_count
+        return max(0.0, self.amount - _DEBT_PAYMENT_PER_SAMPLE * sample_count)
 
 
 class VerificationState(Struct):
