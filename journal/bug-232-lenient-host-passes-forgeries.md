@@ -9,6 +9,7 @@
 **Fix.** A host that [passes an altered sample](known-results.md) exits. A second host [repeats a secret share of passes](repeated-checks.md), so that one which passes that test is outvoted and named.
 The history check reports each sealed confirmation as `lenient_host`.
 
-**Still open.** In a busy cell, a host that passes its self-test confirms about 15 audited forgeries, or 63 false scores, before it is outvoted. A [budget](repeated-checks.md#a-budget-for-cells-with-few-checks) lowers that to under 3 in a cell with few checks. Only a second vote on every check would prevent that.
+**Still open.** Every pass is repeated [up to a budget](repeated-checks.md#every-pass-while-the-other-hosts-keep-up) of 500 samples and 100 audits a second, if the other hosts keep up. Beyond it, a host that passes its self-test confirms some forgeries before it is outvoted: 11 false scores at 4,650 samples a second,
+and 15 audited forgeries if the standbys repeat only the minimum share. A sample can also be sealed while its repeat runs. Waiting for a second vote on every check would end both, and would cut a default cell of 3,000 workers to 4% of its rate.
 
 **Tests.** tests/unit/exchange/test_repeats.py, with one that is expected to fail, and the `lenient` case of tests/integration/verifier/test_known_results.py.

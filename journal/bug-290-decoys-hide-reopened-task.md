@@ -13,14 +13,14 @@
 **A second way.** The tester's script still showed the bug. The decoys are 200 tasks, which 12 workers need a minute for. After 5 s every group was overdue, and any key could take it.
 
 The 5 s exist for a fleet without delivery credits. So an overdue task now needs a credit as long as a session with one has taken a reopened task in the last 5 s. Other sessions get new tasks meanwhile.
-If none is admitted and the step is overdue, a reliable worker may instead hold as many leases as it has ever delivered samples. Otherwise one slow key could keep a reconnected fleet off the tasks of a lost gateway.
+In an overdue step the queued groups do not count toward the task limit, so such tasks are admitted. Otherwise one slow key could keep a reconnected fleet off the tasks of a lost gateway.
 The script's third key gets 0 of 6, in 3 of 3 runs.
 
 **What failed.** My first version let any key in while the step was overdue and admission was blocked. The third key's own demand blocks admission in a small cell, and it got 4 of 6.
 The second also kept a task's last holder and unreliable workers out, whose own takes then delayed the next group by 5 s. That stalled `test_blocked_checks.py` and `test_random_disk_use.py`.
 
-**What remains.** In that state, a colluder with a history of deliveries can take as many tasks from the head of the queue.
+The third let a reliable worker hold as many queued tasks as it had ever delivered samples, so a colluder with a history could take the head of the queue. A new task serves the same purpose: its delivery earns the credit.
 
-**Cost.** One heap entry for each reopening. A state of format 6 gets its heap when it is opened. While a queue drains at the task limit, a worker that has never delivered gets no task.
+**Cost.** One heap entry for each reopening. A state of format 6 gets its heap when it is opened. While a queue drains at the task limit, a session without a credit gets no task until the step is overdue. The cell may then exceed its task limit by the queued groups.
 
 **Tests.** `tests/unit/exchange/test_open_step_progress.py`, from `test_groups_that_wait_for_their_offer_hide_no_offered_group` on.

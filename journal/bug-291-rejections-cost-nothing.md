@@ -18,3 +18,7 @@ Counting scores that are not exact, such as those of `python`: a worker of an ea
 **Tests.** tests/unit/exchange/test_rejections.py.
 
 **Still open.** False scores of a scorer that is not reproducible. Counting them for current workers only would not help, since a worker reports its own release. `test_constant_claims_above_a_score_that_is_not_reproducible_throttle` is expected to fail.
+
+That test sends the ledger the same commands as the `earlier rules` case, which must not throttle, so only a verifier could tell the two apart. It would need every earlier release's scorers, and the worker's libraries and speed.
+A threshold on the share of such claims has no safe value: a reward that depends on the stop string differs on every sample of a 0.7.0 worker.
+A throttle would also protect nothing. A false claim gets the same two rescores and the same reward as an omitted one, which a worker without a sandbox may send, as `test_false_claim_of_a_variable_score_gains_no_more_than_an_omitted_one` shows.

@@ -54,3 +54,28 @@ The cost is up to that budget on the other hosts, within a standby's quarter of 
 | The ledger plants checks that must fail | It finds what the self-test's altered samples find. The host that remains passes those, and can tell a planted record by its signature |
 | A worker's doubtful report always goes to a second host | A forgery's report looks like any other, and only the lenient host's own check could mark it |
 | Repeat only rewarded samples | It at most doubles the share, and leaves a forged zero unchecked |
+
+## Every pass, while the other hosts keep up
+
+A host may be lenient on a single sample, so only a second vote on every check is complete. Its cost has two parts.
+
+- **The applier.** With every rescore repeated, taking and reporting one cost 27 to 43 µs instead of 7, in three alternating runs of 8,000 on a busy machine. A whole sample costs about 60 µs, so a cell at its limit would lose a quarter to a third of its rate.
+- **The audits.** 3,000 workers need 105 slots for the floor. Two standbys with a quarter of eight cores have four, so samples that waited for them would cut the rate to 4%.
+
+Neither cost arises below those limits, and the first budget stopped far short of them. It is now 500 rescores a second, which is about 1.3% of the applier, and 100 audits or what the standbys' slots finish.
+Full hosts still give repeats two slots, since their idle slots run spare audits. The share is 1 over the first half of the burst, and not only with an unused budget.
+
+Forgeries that pass before the first that is repeated, measured as above, with standbys of 64 slots and 30 secrets each, or 16 at the highest rate:
+
+| Check | Passes a second | Before | After |
+|---|---|---|---|
+| Rescore | 100 | 4.7 ± 1.0 | 0 |
+| Rescore | 350, as from 3,000 workers | 13 ± 2 | 0 |
+| Rescore | 1,000 | 50 ± 11 | 1.6 ± 0.4 |
+| Rescore | 4,650, as from 40,000 | 69 ± 12 | 11 ± 3 |
+| Audit | 20 | 1.9 ± 0.4 | 0 |
+| Audit | 100 | 10 ± 2 | 0 |
+| Audit | 230 | 15 ± 3 | 1.6 ± 0.5 |
+
+Up to the budget, the other hosts now do as much work as the first, and the stores read each payload once more. With two hosts of which one votes for bans at random, more samples are disputed and dropped.
+On real processes with 8 workers, four runs with a lenient host each banned the forger with no forgery trained on, as did four with the first budget: three cores did not reach the rates at which the two differ.

@@ -106,6 +106,15 @@ def test_frequent_claims_above_an_exact_score_throttle(
     assert not scenario.state.bans
 
 
+@pytest.mark.parametrize("claim", [2.0, None])
+def test_false_claim_of_a_variable_score_gains_no_more_than_an_omitted_one(claim):
+    scenario = Scenario(False, "abc", claim=claim)
+    scenario.cast_vote(FIRST, PASS, certainty=Certainty.VARIABLE)
+    assert scenario.reward is None
+    scenario.take_and_vote(THIRD, PASS, certainty=Certainty.VARIABLE)
+    assert scenario.reward == 1.0 and not scenario.verification.rescores
+
+
 @mark_known_issue("an honest worker of an earlier release makes the same claims")
 def test_constant_claims_above_a_score_that_is_not_reproducible_throttle():
     scenario = Scenario(False, "abc", claim=2.0)
