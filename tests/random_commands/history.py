@@ -34,12 +34,12 @@ class Session:
 
 
 class History:
-    def __init__(self, seed, action_count):
+    def __init__(self, seed, action_count, cell_count=None):
         self.action_count = action_count
         self.rng = rng = random.Random(seed)
         self.time_ms, self.identifiers = 1, itertools.count(1)
         self.logs = [ReplicaPair()]
-        self.max_cell_count = rng.choice([1, 1, 2, 3])
+        self.max_cell_count = cell_count or rng.choice([1, 1, 2, 3])
         self.sessions, self.checks, self.claims, self.prepared, self.delayed = [], [], [], [], []
         self.recent_reveals = {}
         self.failure_share = rng.choice([0, 0.05, 0.2, 0.5])
