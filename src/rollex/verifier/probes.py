@@ -119,8 +119,8 @@ class PolicyTest:
         )
         job = Job(PROBE_SAMPLE_ID, 0, Problem(problem.prompt, None), sample.seed, sampling)
         job = replace(job, position_seeds=build_position_seeds(sample.seed, sample.noise_key))
-        limit, is_whole = SHORT_TOKEN_COUNT, False
-        while not is_whole:
+        limit = SHORT_TOKEN_COUNT
+        while True:
             job = replace(
                 job, sampling=replace(sampling, max_tokens=min(limit, sampling.max_tokens))
             )
@@ -132,7 +132,7 @@ class PolicyTest:
             count = shared_count if is_whole else min(shared_count, limit // 2)
             if not np.array_equal(token_ids[:count], claimed.token_ids[:count]):
                 return Outcome.FAIL
-            if limit > len(claimed.token_ids) * 2:
+            if is_whole or limit > len(claimed.token_ids) * 2:
                 break
             limit *= _LENGTH_FACTOR
         own, expected = (
