@@ -133,6 +133,9 @@ def test_subscripts_give_the_order_of_terms():
         ("Find the length and the width, respectively.", "x_1", "x_2"),
         ("Find $x$ and $y$, respectively.", "x", "y"),
         ("Find a pair b and a, respectively.", "b", "a"),
+        ("Find the solution of $2y+x=5$ and $x+y=3$, giving $x$ and $y$, respectively.", "x", "y"),
+        ("Find, if $y - x = 4$ and $2y = 14$, both $x$ and $y$, respectively.", "x", "y"),
+        ("Find $x$ and $y$, respectively. Give $y$ as an integer and $x$ as a decimal.", "x", "y"),
         ("List the roots in increasing order.", "x_1", "x_2"),
     ],
 )
@@ -146,6 +149,13 @@ def test_names_that_the_prompt_sorts_by_value_keep_their_written_order():
     prompt = "List $a_1$ and $a_2$ in increasing order."
     check_rewards(1, "3, 7", format_boxes("a_2=3, a_1=7"), prompt)
     check_rewards(0, "3, 7", format_boxes("a_1=7, a_2=3"), prompt)
+
+
+@pytest.mark.parametrize("question", ["A car needs 3 hours. How many?", "Stock A has 3. How many?"])
+def test_letter_of_a_choice_scores_although_it_is_a_word_of_the_question(question):
+    prompt = f"{question}\n(A) 3\n(B) 4\nAnswer with the letter of the correct choice."
+    check_rewards(1, "(A) 3", ["#### A", r"\boxed{A}", "Answer: A", "#### (A)"], prompt)
+    check_rewards(0, "(A) 3", ["#### B", r"\boxed{B}"], prompt)
 
 
 def test_a_box_without_braces_has_its_whole_number():

@@ -235,6 +235,8 @@ class _Comparison:
 
     def _has_required_form(self, expected: Value, actual: Value) -> bool:
         """If the prompt contains the reference's value in another form, the form is the task."""
+        if self._is_same_choice(expected, actual):
+            return True
         if actual.literal is None or actual.literal.notation is Notation.UNREDUCED_FRACTION:
             return not self._is_rewritten_question(expected.expression, actual.expression)
         form = actual.literal, actual.is_percentage

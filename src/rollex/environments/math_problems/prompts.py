@@ -41,6 +41,7 @@ _OTHER_REQUEST = re.compile(
         \ (?:result|list|order|sequence|answer|they|them|step|you\ get)\b(?!') )"""
 )
 _ARTICLE = re.compile(r"\ba (?!and\b)(?=[a-z]{3})")
+_OPERATION = re.compile(r"[\w{}]+(?: ?[-+*/^=<>] ?[-\w{}]+)+|\b\d+[a-zA-Z]\b")
 _HINT = re.compile(r"(?i)\bhint\b[^.?!]*")
 _VALUE_ORDER = re.compile(r"(?i)ing order|st to\b")
 _VALUE_DIRECTION = re.compile(
@@ -124,16 +125,20 @@ def _find_order_request(prompt: str) -> str | None:
 def sort_names(names: list[str], prompt: str) -> list[str] | None:
     """Return distinct names such as `a_2` in the requested order, or None if they give none.
 
-    That is their order in the last request that has them all, and otherwise that of their
-    subscripts. The prompt's own names have no order if it asks to sort their values.
+    That is their order in the request for an order, or in the last request that lists them all,
+    and otherwise that of their subscripts. An operand of a formula is not listed. The prompt's own
+    names have no order if it asks to sort their values.
     """
-    request, text = _find_order_request(prompt) or "", re.sub(r"_\{(\d+)\}", r"_\1", prompt)
+    request, text = (
+        re.sub(r"_\{(\d+)\}", r"_\1", each) for each in (_find_order_request(prompt) or "", prompt)
+    )
     patterns = {name: re.compile(rf"(?<![\\a-zA-Z']){name}(?![\w(])") for name in names}
     if _VALUE_ORDER.search(request):
         if any(pattern.search(text) for pattern in patterns.values()):
             return None
     elif not _TERM_REQUEST.search(request):
-        for clause in reversed(_REQUEST_CLAUSE.findall(_ARTICLE.sub("", _HINT.sub("", text)))):
+        for clause in [request, *reversed(_REQUEST_CLAUSE.findall(_HINT.sub("", text)))]:
+            clause = _OPERATION.sub("", _ARTICLE.sub("", clause))
             offsets = {x: match.start() for x in names if (match := patterns[x].search(clause))}
             if len(offsets) == len(names):
                 return sorted(names, key=offsets.__getitem__)
