@@ -14,6 +14,17 @@ from tests.unit.environments.test_math_equivalence import disable_timeout  # noq
 
 # The reference, correct answers, and wrong ones.
 NOTATIONS = [
+    ("107 (ft)", ["107", "107 feet", "107 (ft)"], ["108", "107 km"]),
+    ("350 (g)", ["350", "350 grams"], ["350 kg"]),
+    ("32 (pet fish)", ["32", "32 pet fish"], ["33"]),
+    ("45 (DVDs)", ["45"], ["4"]),
+    ("288 (t-shirts)", ["288"], ["289"]),
+    ("2 (a-b)", ["2a-2b"], ["2"]),
+    ("2 (xy)", ["2xy"], ["2"]),
+    ("2 (sin x)", [r"2 (sin x)"], ["2"]),
+    ("2 (thirds)", ["2 thirds"], ["2"]),
+    ("3 (squared)", ["3 squared"], ["3"]),
+    ("7 (or more)", ["7 (or more)"], ["7"]),
     (r"2 \cdot n", ["2n", r"n \cdot 2"], [r"3 \cdot n", "2"]),
     ("3s", [r"3 \cdot s"], [r"3 \cdot m", r"3 \cdot AB"]),
     (r"5 \text{ N} \cdot \text{m}", ["5"], ["6"]),

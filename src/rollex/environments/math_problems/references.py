@@ -22,6 +22,7 @@ from rollex.environments.math_problems.prompts import (
     split_label,
     split_listed_choice,
 )
+from rollex.environments.math_problems.units import is_counted_noun
 from rollex.environments.math_problems.values import NUMBER_SET, Value, parse_value, remove_label
 from rollex.environments.problem_files import UnsolvableRowError
 
@@ -72,6 +73,7 @@ _QUANTIFIED_RELATION = re.compile(
 )
 # A note that starts with a conjunction, or that mentions other orders, adds answers.
 _NOTE = re.compile(r"(?P<value>.+) \((?! ?(?:and|or)\b|.*permut) ?[a-z]{2,}(?:[ ,']+[a-z]+)+ ?\)")
+_LABELED_NUMBER = re.compile(r"(?P<value>-?[\d.,/]+) \((?P<label>[a-zA-Z][a-zA-Z'/ -]*)\)")
 _VARIABLE_TUPLE = re.compile(r"\( ?[a-z](?:_\w)?(?:, ?[a-z](?:_\w)?)+ ?\)")
 
 
@@ -204,6 +206,12 @@ def _list_parts(source: str, whole: Value, prompt: str) -> list[str]:
     if _STYLED_LABEL.match(source) and (choice := split_label(whole.text)):
         is_one_choice = not re.search(r"^[,^_]|\([A-E]\)", choice[1])
         return list(choice[::-1]) if is_one_choice else []
+    if not whole.literal and (match := _LABELED_NUMBER.fullmatch(source)):
+        # `107 (ft)` has a unit, and `8 (people)` names what it counts.
+        if parse_value(quantity := f"{match['value']} {match['label']}", prompt).unit:
+            return [quantity]
+        if is_counted_noun(match["label"]):
+            return [match["value"]]
     for pattern in (_STATEMENT, _QUANTIFIED_RELATION, _NOTE):
         if match := pattern.fullmatch(remove_label(source[:MAX_ANSWER_LENGTH])):
             expression = parse_value(match["value"], f"{prompt}\n{whole.text}").expression

@@ -6,6 +6,8 @@ A unit consists of units of measurement and of nouns that the problem counts. An
 
 import re
 
+from rollex.environments.math_problems.notation import WORD
+
 SCALES = {
     "dozen": 12,
     "hundred": 100,
@@ -48,11 +50,12 @@ _OPERATORS = ("/", "^2", "^3")
 _QUALIFIERS = frozenset(("or", "and", "not", "if", "than", "negative", *SCALES))
 _COUNTED_NOUN = re.compile(r"(?:\d\$? |\bmany )(?=([^\W\d_]{3,}))")
 # The plural of a number, as in `7 thirds`, is a factor.
-_PLURAL_NOUN = re.compile(
-    r"""(?x) \b(?! (?:two|three|four|five|sixe|seven|eight|nine|ten|halve|third|quarter)s\b
-    | \w*(?:ur|f|x|ven|gh|nin|t[ie]?e?n?|ed|and)ths\b | \w*(?:teen|ward|about|hap)s\b )
-    [^\W\d_][\w-]+[^\Wsiu]s\b"""
+_NUMBER_PLURAL = re.compile(
+    r"(?:two|three|four|five|sixe|seven|eight|nine|ten|halve|third|quarter)s\b"
+    r"|\w*(?:ur|f|x|ven|gh|nin|t[ie]?e?n?|ed|and)ths\b|\w*(?:teen|ward|about|hap)s\b"
 )
+_PLURAL_NOUN = re.compile(rf"\b(?!{_NUMBER_PLURAL.pattern})[^\W\d_][\w-]+[^\Wsiu]s\b")
+_OPERATION_WORDS = frozenset(("mod", "modulo", "base", "squared", "cubed", "factorial", "at"))
 _CJK_UNIT = re.compile(
     r"(?:(?![〇一二三四五六七八九十百千万萬亿億兆半打负負或])[\u3001-\ud7a3]){1,3}"
 )
@@ -86,6 +89,14 @@ def parse_unit(phrase: str, context: str, is_text_mode: bool) -> Unit | None:
     if not (has_noun and is_known):
         return None
     return tuple(symbol or stem for symbol, stem in zip(symbols, stems, strict=True))
+
+
+def is_counted_noun(phrase: str) -> bool:
+    """Whether the words that label a number leave its value as it is."""
+    words = phrase.lower().split()
+    has_word = WORD.search(phrase) or re.search(r"\b(?:[A-Z]{2,}s|[kKMGT]B)\b", phrase)
+    is_factor = _NUMBER_PLURAL.match(words[0]) or words[0] in _OPERATION_WORDS
+    return bool(has_word) and not is_factor and _QUALIFIERS.isdisjoint(map(_get_stem, words))
 
 
 def parse_measure(word: str) -> str:
