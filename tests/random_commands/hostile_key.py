@@ -68,9 +68,8 @@ def run_steps(seed, is_attacked):
     history = ConfiguredHistory(seed, 0)
     settings = history.create_final_settings()
     if settings.max_lag <= 1:
-        # Otherwise a quarter of the honest leases age out, with or without the key.
-        count = max(settings.min_batch_samples, 4 * settings.group_size * settings.max_lag)
-        settings = replace(settings, min_batch_samples=count, max_batch_samples=count)
+        # A step that ends early makes running leases stale, with or without the key.
+        settings = replace(settings, max_batch_samples=settings.min_batch_samples)
     actors = AttackedActors(history, settings)
     honest, training_ms = [*actors.workers], actors.profile.sample_ms
     for _ in range(WARM_STEP_COUNT):

@@ -46,7 +46,7 @@ def _list_voters_by_kind(status: Status) -> list[list[VoterStatus]]:
 
 
 def _count_usable(voters: list[VoterStatus]) -> int:
-    return sum(voter.is_online and not voter.is_excluded for voter in voters)
+    return sum(voter.is_online and not (voter.is_excluded or voter.is_stalled) for voter in voters)
 
 
 def _describe_kind_tolerance(voters: list[VoterStatus]) -> str:
@@ -76,6 +76,7 @@ def describe_voters(status: Status) -> str | None:
             "only rescores": not voter.pools[True],
             "only audits": not voter.pools[False],
             "offline": not voter.is_online,
+            "stalled": voter.is_stalled,
             "outvoted": voter.is_excluded,
             f"{voter.unconfirmed_count} votes unconfirmed": voter.unconfirmed_count,
         }
@@ -93,6 +94,11 @@ def describe_voters(status: Status) -> str | None:
 def describe_blocked_checks(status: Status) -> str:
     hosts = ", ".join(voter.host for voter in status.voters if not voter.is_online)
     prefix = f"{status.blocked_check_count} checks wait for the vote of a verifier host that is"
+    if stalled_hosts := ", ".join(voter.host for voter in status.voters if voter.is_stalled):
+        return (
+            f"{prefix} stalled ({stalled_hosts}); unless it still downloads or loads the model, "
+            "restart its verifier"
+        )
     if not hosts and not any(voter.is_excluded for voter in status.voters):
         return (
             f"{prefix} online, but no longer runs their kind; restore its pool, or run "

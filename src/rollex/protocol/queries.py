@@ -131,6 +131,8 @@ class VoterStatus(Struct):
     unconfirmed_count: int = 0
     # By `is_audit`, whether it votes on that kind of check.
     pools: tuple[bool, bool] = (True, True)
+    # It is online, but has held checks of one kind for a minute with no progress.
+    is_stalled: bool = False
 
 
 class PoolStatus(Struct):

@@ -4,7 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.admin.status import CellStatus, ClusterStatus
-from rollex.admin.voters import describe_blocked_checks, describe_voters
+from rollex.admin.voters import (
+    describe_blocked_checks,
+    describe_tolerance,
+    describe_voters,
+    list_voter_problems,
+)
 from rollex.dashboard.metrics import ClusterCollector
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.commands import Certainty, Outcome
@@ -84,3 +89,19 @@ def test_abandoned_cell_does_not_count_among_the_serving_nodes():
     status.cells.append(CellStatus(None, [], is_abandoned=True))
     values = {family.name: family.samples for family in ClusterCollector(lambda: status).collect()}
     assert values["rollex_cluster_serving_nodes"][0].value == 3
+
+
+def test_standbys_that_poll_and_make_no_progress_are_reported():
+    scenario = Scenario(True, "abc", standby_hosts="bc")
+    scenario.cast_vote("a", Outcome.FAIL)
+    for host in "bc":
+        scenario.take_samples(host)
+        scenario.advance_while_polling(5)
+    assert not list_voter_problems(scenario.status)
+    scenario.advance_while_polling(60)
+    [problem] = list_voter_problems(scenario.status)
+    assert "stalled (b, c)" in problem
+    assert describe_tolerance(scenario.status).startswith("1 of 3 verifier hosts")
+    for host in "bc":
+        scenario.poll_checks(host, renewed_audit_ids=[scenario.sample.sample_id])
+    assert not list_voter_problems(scenario.status)

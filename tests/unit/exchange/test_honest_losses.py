@@ -3,6 +3,7 @@
 import pytest
 
 from rollex.protocol.messages import WaitReason
+from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
 
@@ -89,3 +90,22 @@ def test_one_timeout_does_not_throttle_a_session_with_more_leases_than_slots(
         harness.advance_time(31)
         volunteer.attach([])
     assert (volunteer.request_grant(1).wait_reason is WaitReason.THROTTLED) == is_throttled
+
+
+@pytest.mark.parametrize("is_before_claim", [False, True])
+def test_sample_for_which_its_last_fresh_step_had_no_room_is_no_loss(is_before_claim):
+    harness = Harness(max_lag=1, max_batch_samples=2)
+    volunteer = harness.add_volunteer()
+    first, second = volunteer.request_grant(2).leases
+    harness.publish()
+    for lease in [first, second][: 1 + is_before_claim]:
+        volunteer.submit(lease)
+    harness.verify_all()
+    assert len(harness.consume(max_count=1)) == 1
+    if not is_before_claim:
+        volunteer.submit(second)
+        harness.verify_all()
+    harness.publish()
+    harness.advance_time()
+    assert harness.get_sample_state(second) is SampleState.EXPIRED
+    assert bool(harness.state.workers[volunteer.worker_id].loss_rate) != is_before_claim

@@ -1,7 +1,7 @@
 """Claims. A claim only reserves samples, so that one rank reads them."""
 
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, islice
 
 from rollex.exchange.cell.batches.whole_claims import record_whole_claims
 from rollex.exchange.cell.lifecycle import (
@@ -21,6 +21,9 @@ from rollex.protocol.commands import ClaimSamples, ClaimScope
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import CountReadySamples
 from rollex.protocol.samples import Sample
+
+# Bounds the work of a claim that has no room for all expiring samples.
+_MAX_EXCUSED_SAMPLES = 2048
 
 
 def check_epoch(state: CellState, epoch: int) -> None:
@@ -49,6 +52,7 @@ def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
         parts = _select_samples(state, command)
         samples = claim_members(state, parts)
         record_whole_claims(state, parts)
+        _excuse_late_samples(state, command, samples)
         state.batches.last_claims[command.rank] = (
             command.claim_index,
             [s.sample_id for s in samples],
@@ -104,6 +108,17 @@ def describe_samples(state: CellState, samples: list[Sample]) -> list[SampleReco
         )
         for sample in samples
     ]
+
+
+def _excuse_late_samples(state: CellState, command: ClaimSamples, claimed: list[Sample]) -> None:
+    """A sample that a claim of expiring groups has found was not withheld, even if it expires."""
+    is_expiring_claim = command.scope not in (ClaimScope.COMPLETE, ClaimScope.EXPIRING_NEXT)
+    if is_expiring_claim and command.max_count and state.settings.max_lag:
+        skipped = islice(_iterate_last_fresh_samples(state), _MAX_EXCUSED_SAMPLES)
+        groups, group_size = state.scheduling.groups, state.settings.group_size
+        for sample in chain(claimed, skipped):
+            if sample_ids := (group := groups[sample.task_id // group_size]).late_winner_ids:
+                group.late_winner_ids = tuple(key for key in sample_ids if key != sample.sample_id)
 
 
 def _count_samples(state: CellState, allow_partial: bool) -> SampleCounts:

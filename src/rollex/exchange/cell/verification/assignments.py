@@ -14,6 +14,7 @@ from rollex.exchange.cell.verification.checks import (
     count_exits,
     update_queue,
 )
+from rollex.exchange.cell.verification.delays import list_working_hosts
 from rollex.exchange.cell.verification.holds import count_spare_audits
 from rollex.exchange.cell.verification.state import AuditKind, QueueKey, Verifier
 from rollex.exchange.cell.verification.voters import register_voters
@@ -69,18 +70,23 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
 
 
 def count_blocked_checks(state: CellState) -> int:
+    """For the operator, a stalled host is like an offline one. No sample waits for a repeat."""
     return sum(
         len(queue)
         for is_audit in (False, True)
-        for _, queue in iterate_blocked_queues(state, is_audit)
+        for key, queue in iterate_blocked_queues(
+            state, is_audit, list_working_hosts(state, is_audit)
+        )
+        if key.kind is not AuditKind.REPEAT or key.is_disputed
     )
 
 
 def iterate_blocked_queues(
-    state: CellState, is_audit: bool
+    state: CellState, is_audit: bool, hosts: set[str] | None = None
 ) -> Iterator[tuple[QueueKey, dict[int, int]]]:
     """Yield those on which no online host may vote, except first votes while none is online."""
-    hosts = {verifier.host for verifier in state.verification.list_verifiers(is_audit)}
+    if hosts is None:
+        hosts = {verifier.host for verifier in state.verification.list_verifiers(is_audit)}
     for key, queue in state.verification.queues[is_audit].items():
         is_waiting = (hosts or key.voted_hosts) and not key.rerun_hosts
         if is_waiting and not any(_may_vote(state, host, key) for host in hosts):

@@ -80,11 +80,18 @@ def lacks_verifiers(state: CellState) -> bool:
 
 
 def are_audits_stalled(state: CellState) -> bool:
-    all_audits = [each.assignments[True] for each in state.verification.list_verifiers(True)]
-    return bool(all_audits) and all(
-        audits.assigned_at_ms and audits.last_progress_ms < state.check_time_ms - _STALL_TIMEOUT_MS
-        for audits in all_audits
-    )
+    return bool(state.verification.list_verifiers(True)) and not list_working_hosts(state, True)
+
+
+def list_working_hosts(state: CellState, is_audit: bool) -> set[str]:
+    """Return the online hosts, without those whose verifiers all hold checks with no progress."""
+    cutoff_ms = state.check_time_ms - _STALL_TIMEOUT_MS
+    return {
+        verifier.host
+        for verifier in state.verification.list_verifiers(is_audit)
+        if not (assignments := verifier.assignments[is_audit]).assigned_at_ms
+        or assignments.last_progress_ms >= cutoff_ms
+    }
 
 
 def describe_pending_checks(state: CellState) -> PendingChecks:

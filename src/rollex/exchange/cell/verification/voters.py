@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.decisions import are_equal_results
+from rollex.exchange.cell.verification.delays import list_working_hosts
 from rollex.exchange.cell.verification.state import Vote, Voter
 from rollex.protocol.commands import Certainty, Outcome, TakeChecks
 from rollex.protocol.errors import Reason, RefusedError
@@ -85,6 +86,10 @@ def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote
 
 def describe_voters(state: CellState) -> list[VoterStatus]:
     online_hosts = {verifier.host for verifier in state.verification.verifiers.values()}
+    stalled_hosts: set[str] = set()
+    for is_audit in (False, True):
+        hosts = {verifier.host for verifier in state.verification.list_verifiers(is_audit)}
+        stalled_hosts |= hosts - list_working_hosts(state, is_audit)
     return [
         VoterStatus(
             state.cell_index,
@@ -96,6 +101,7 @@ def describe_voters(state: CellState) -> list[VoterStatus]:
             voter.unresolved_count,
             voter.unconfirmed_count,
             voter.pools or (True, True),
+            host in stalled_hosts,
         )
         for host, voter in state.verification.voters.items()
     ]
