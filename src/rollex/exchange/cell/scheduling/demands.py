@@ -2,7 +2,6 @@
 
 from rollex.exchange.cell.lifecycle import LEASED
 from rollex.exchange.cell.scheduling.admission import find_admission_block
-from rollex.exchange.cell.scheduling.disk_pacing import is_held_while_space_is_short
 from rollex.exchange.cell.scheduling.offers import Offer
 from rollex.exchange.cell.scheduling.reclamation import reclaim_leases
 from rollex.exchange.cell.scheduling.reservations import (
@@ -111,7 +110,6 @@ class _Scheduler:
             state.verification.delayed_worker_ids,
         )
         versions, period = list_leasable_versions(state), scheduling.share_period
-        is_paced = scheduling.disk_pace.leases_per_ms > 0
         standby_tokens_per_ms = scheduling.standby_speed_ratio * scheduling.mean_tokens_per_ms
         for request in requests:
             session, version, count = (
@@ -135,7 +133,6 @@ class _Scheduler:
                 or (worker := workers[worker_id]).probation_remaining
                 or worker_id in suspicions
                 or worker_id in delayed_ids
-                or (is_paced and is_held_while_space_is_short(state, worker))
                 or shares[worker.account].restricted_until_period > period
                 or count_allowed_leases(state, worker, session) < count
                 or (
@@ -258,9 +255,6 @@ class _Scheduler:
         if session.worker_id in state.verification.suspicions:
             return 0, WaitReason.THROTTLED
         if is_held_by_long_audit(state, session.worker_id):
-            return 0, WaitReason.STANDBY
-        if is_held_while_space_is_short(state, worker):
-            state.scheduling.disk_pace.is_limited = True
             return 0, WaitReason.STANDBY
         allowed_count = count_allowed_leases(state, worker, session)
         if is_restricted := not can_borrow(state, worker):

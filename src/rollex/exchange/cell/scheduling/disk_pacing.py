@@ -16,7 +16,7 @@ from rollex.exchange.cell.retention.disk_space import (
     get_blob_limit_bytes,
 )
 from rollex.exchange.cell.scheduling.task_limit import count_active_tasks
-from rollex.exchange.cell.state import CellState, Worker
+from rollex.exchange.cell.state import CellState
 
 # With space for fewer minimal steps, the open step's own exemption grants most leases.
 _MIN_STEP_COUNT = 3
@@ -42,22 +42,6 @@ def is_disk_pace_exceeded(state: CellState) -> bool:
         and state.state_counts[LEASED] >= _MIN_PACED_LEASE_COUNT
         and count_active_tasks(state) >= settings.min_batch_samples / state.cell_count
     )
-
-
-def is_held_while_space_is_short(state: CellState, worker: Worker) -> bool:
-    """Its samples would wait for its audit, and so take space for longer than another worker's."""
-    pace, audits = state.scheduling.disk_pace, state.verification.audits
-    if not (pace.leases_per_ms and worker.unverified_ids):
-        return False
-    if (audit := audits.get(worker.unverified_ids[0])) is None or audit.is_optional:
-        return False
-    credit = pace.max_sample_id - state.last_sample_id
-    return credit < _compute_burst_count(state) / 2 or count_free_bytes(state) <= 0
-
-
-def _compute_burst_count(state: CellState) -> float:
-    scheduling = state.scheduling
-    return _BURST_STEP_SHARE * scheduling.step_duration_ms * scheduling.disk_pace.leases_per_ms
 
 
 def update_disk_pace(state: CellState) -> None:
