@@ -7,7 +7,8 @@
 **Cause.** The fix of bug 415 took each name's first offset in the last request that had all names, also within a formula.
 
 **Fix.** The request for an order comes first, and an operand of a formula is not a listed name.
+The tester also saw that only Latin letters were ordered, so `\beta=3, \alpha=7` scored 1 against `3, 7`, as in 0.7.0. Greek letters, segments, angles and values such as `f(1)` are now names too.
 
 **Cost.** None.
 
-**Test.** Three cases of `test_named_items_have_the_order_of_their_names`.
+**Test.** Eight cases of `test_named_items_have_the_order_of_their_names`.

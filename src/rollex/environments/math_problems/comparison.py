@@ -34,7 +34,10 @@ _EQUALS = re.compile(r"(?<![<>!])=|\\approx")
 _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
 _ITEM_NAME = re.compile(r"(?<![^ ,])([a-zA-Z])(?:_\{?\d+\}?)? ?= ?")
-_NAMED_ITEM = re.compile(r"(?P<name>[a-zA-Z](?:_\{?[0-9]{1,9}\}?)?) ?= ?(?P<value>.+)")
+_NAMED_ITEM = re.compile(
+    r"""(?x) (?P<name> (?:[a-zA-Z]|\\[a-zA-Z]+) (?:_\{?[0-9]{1,9}\}?|\(-?[0-9]{1,9}\))?
+    | (?:\\angle\ )?[A-Z]{1,4} ) \ ?=\ ? (?P<value>.+)"""
+)
 _ELLIPSIS = re.compile(r", ?(?:\\[lc]?dots|…|\.*) ?$")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")

@@ -41,7 +41,7 @@ _OTHER_REQUEST = re.compile(
         \ (?:result|list|order|sequence|answer|they|them|step|you\ get)\b(?!') )"""
 )
 _ARTICLE = re.compile(r"\ba (?!and\b)(?=[a-z]{3})")
-_OPERATION = re.compile(r"[\w{}]+(?: ?[-+*/^=<>] ?[-\w{}]+)+|\b\d+[a-zA-Z]\b")
+_OPERATION = re.compile(r"[\w{}\\]+(?: ?[-+*/^=<>] ?[-\w{}\\]+)+|\b\d+[a-zA-Z]\b")
 _HINT = re.compile(r"(?i)\bhint\b[^.?!]*")
 _VALUE_ORDER = re.compile(r"(?i)ing order|st to\b")
 _VALUE_DIRECTION = re.compile(
@@ -132,7 +132,7 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
     request, text = (
         re.sub(r"_\{(\d+)\}", r"_\1", each) for each in (_find_order_request(prompt) or "", prompt)
     )
-    patterns = {name: re.compile(rf"(?<![\\a-zA-Z']){name}(?![\w(])") for name in names}
+    patterns = {x: re.compile(rf"(?<![\\a-zA-Z']){re.escape(x)}(?![\w(])") for x in names}
     if _VALUE_ORDER.search(request):
         if any(pattern.search(text) for pattern in patterns.values()):
             return None
@@ -142,9 +142,10 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
             offsets = {x: match.start() for x in names if (match := patterns[x].search(clause))}
             if len(offsets) == len(names):
                 return sorted(names, key=offsets.__getitem__)
-    if len({name[:2] for name in names}) > 1:
+    parts = {name: re.split("[_(]", name.removesuffix(")")) for name in names}
+    if len({(each[0], len(each)) for each in parts.values()}) > 1:
         return None
-    return sorted(names, key=lambda name: int(name[2:]))
+    return sorted(names, key=lambda name: int(parts[name][1]))
 
 
 def is_exclusion_requested(prompt: str) -> bool:
