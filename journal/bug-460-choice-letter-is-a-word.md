@@ -6,7 +6,7 @@
 
 **Cause.** The rule that a prompt's own formula is no answer took the word for a formula that equals the reference `(A)` in another form. 0.7.0 has the fault too, but the fix of bug 228 gave every row with `choices` such a reference.
 
-**Fix.** A choice's label has no form to require.
+**Fix.** A choice's label has no form to require. Nor is it the statement of a proof, for which one row of MMLU with "show that" was skipped.
 
 **Cost.** None. A bare letter no longer goes through SymPy.
 

@@ -174,6 +174,12 @@ def test_letter_of_a_choice_scores_although_it_is_a_word_of_the_question(questio
     check_rewards(0, "(A) 3", ["#### B", r"\boxed{B}"], prompt)
 
 
+def test_label_of_a_choice_is_no_statement_to_be_proved():
+    choices = ["It has one large moon. Two are small", "It has no moon"]
+    row = {"question": "Observations show that Pluto has", "choices": choices, "answer": 0}
+    assert MathEnvironment("unused")._load_row(row).reference["answer"] == "(A)"
+
+
 def test_a_box_without_braces_has_its_whole_number():
     check_rewards(0, "5", [r"\boxed 5.5", r"\boxed 5,000", r"\boxed 5/2", r"\boxed 5 \quad 6"])
     check_rewards(0, "5", [r"$\boxed 5, 4$", r"\(\boxed 5 + x\)", r"\boxed 5x", r"\boxed 5\pi"])

@@ -19,6 +19,7 @@ from rollex.environments.math_problems.prompts import (
     is_order_requested,
     is_proof_requested,
     list_formulas,
+    map_listed_choices,
     split_label,
     split_listed_choice,
 )
@@ -120,6 +121,8 @@ def read_reference(field: object, prompt: str) -> str:
 
 def is_proved_statement(reference: str, prompt: str) -> bool:
     """Whether `prompt` only asks for a proof, and has `reference` as one of its formulas."""
+    if re.fullmatch(r"\([A-Z]\)", reference) and reference[1] in map_listed_choices(prompt):
+        return False
     return is_proof_requested(prompt) and normalize_text(remove_label(reference)) in map(
         normalize_text, list_formulas(prompt)
     )
