@@ -198,7 +198,7 @@ class Auditor:
         if not self._has_passed_first_test:
             await self._test_version(pin, sample, WrongResultError)
             assert pin.weights is not None
-            await self._policy_test.check_altered_sample(pin.weights)
+            await self._policy_test.check_altered_sample(pin.weights, is_required=True)
             self._has_passed_first_test = True
 
     async def _test_machine(

@@ -84,9 +84,12 @@ class PolicyTest:
             probe, problem_index = None, secrets.randbelow(len(self._problems))
         raise ProbeError(f"the policy cannot generate and pass a sample: {others[0].detail}")
 
-    async def check_altered_sample(self, weights: Weights) -> None:
-        """Raise if this machine passes an altered sample. This runs only as its time allows."""
-        if (started_at := time.monotonic()) < self._next_altered_test_at:
+    async def check_altered_sample(self, weights: Weights, *, is_required: bool = False) -> None:
+        """Raise if this machine passes an altered sample.
+
+        Unless `is_required`, it is skipped while another runs, or once its time is used up.
+        """
+        if (started_at := time.monotonic()) < self._next_altered_test_at and not is_required:
             return
         probe = self._probes[False]
         altered = probe._replace(generation=_alter_tokens(probe.generation))

@@ -219,3 +219,36 @@ async def test_regenerated_sample_exposes_audits_that_fail_on_long_samples(
     subject = probes.PolicyTest(runner, [problem], sampling)
     payload = encode_payload(Payload(generation, None))
     assert await subject.regenerate_sample(weights, sample, payload) is expected
+
+
+async def test_no_slot_votes_while_the_first_test_of_an_altered_sample_runs():
+    has_other_call_ended = asyncio.Event()
+
+    class LenientRunner(InlineRunner):
+        """Its first test of an altered sample ends after whatever the other slot does first."""
+
+        altered_count, generated_payloads = 0, ()
+
+        async def generate_probe(self, weights, job):
+            payload = await super().generate_probe(weights, job)
+            self.generated_payloads += (decode_payload(payload).generation.token_ids.tobytes(),)
+            return payload
+
+        async def verify_payloads(self, weights, jobs, payloads):
+            token_bytes = decode_payload(payloads[0]).generation.token_ids.tobytes()
+            if jobs[0].sample_id != probes.PROBE_SAMPLE_ID:
+                audited_ids.append(jobs[0].sample_id)
+                has_other_call_ended.set()
+            elif token_bytes not in self.generated_payloads:
+                self.altered_count += 1
+                if self.altered_count == 1:
+                    await has_other_call_ended.wait()
+            return [AUDIT_FAULTS["lenient"]] * len(jobs)
+
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.add_volunteer().submit_samples(2)
+        audited_ids, options = [], {"slot_count": 2, "batch_size": 1}
+        create_runner = partial(create_inline_runner, runner_type=LenientRunner, **options)
+        verifier = run_verifier(VerifierOptions(), cluster.ledger, cluster.stores, create_runner)
+        assert "altered" in str(await wait_for_exit(asyncio.create_task(verifier)))
+        assert not audited_ids
