@@ -100,6 +100,20 @@ def test_pace_at_the_disk_limit_is_steady_soon_after_the_start_and_after_a_late_
         assert min(counts) >= 0.85 * max(counts) >= CAPACITY * STEP_S
 
 
+def test_pace_follows_a_raised_disk_limit_before_the_next_checkpoint():
+    retention = RetentionSettings(disk_limit_mb=45)
+    with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:
+        cell.run_for(5 * STEP_S)
+        cell.step_s, harness = 10 * STEP_S, cell.harness
+        assert cell.run_for(STEP_S + 1).status.slow_stage is IntakeStage.DISK_LIMIT
+        harness.settings = replace(harness.settings, retention=RetentionSettings(disk_limit_mb=450))
+        harness.epoch = harness.open_session().epoch
+        cell.run_for(2 * STEP_S)
+        result = cell.run_for(STEP_S)
+        assert len(result.latencies_s) >= 1.8 * CAPACITY * STEP_S
+        assert result.status.slow_stage is None
+
+
 def test_rate_returns_soon_after_a_loss_of_capacity_has_ended():
     with create_cell(load=2) as cell:
         cell.run_for(3 * STEP_S)

@@ -31,6 +31,8 @@ _LEASE_TIME_COUNT = 64
 _LIFETIME_COUNT, _LIFETIME_INDEX = 8, 2
 # So little space holds too few leases for a measurement.
 _MIN_USED_SHARE = 1 / 16
+# The rate follows the size of the space at this interval, since a checkpoint may be far off.
+_RATE_INTERVAL_MS = 1000
 
 
 def is_disk_pace_exceeded(state: CellState) -> bool:
@@ -55,12 +57,18 @@ def update_disk_pace(state: CellState) -> None:
         return
     free_count = count_free_bytes(state) / size
     if pace.checkpoint_version != state.checkpoint_version:
-        rate = _measure_sustainable_rate(state, free_count)
+        _record_lifetime(state, free_count)
         if not pace.leases_per_ms:
             pace.max_sample_id = float(state.last_sample_id)
-        pace.leases_per_ms = rate if pace.is_limited else 0.0
+        pace.leases_per_ms = _compute_rate(state) if pace.is_limited else 0.0
         pace.checkpoint_version, pace.is_limited = state.checkpoint_version, False
-    pace.is_limited |= free_count <= 0 or is_disk_pace_exceeded(state)
+    elif (
+        pace.leases_per_ms
+        and state.time_ms % _RATE_INTERVAL_MS < state.time_ms - pace.updated_at_ms
+    ):
+        pace.leases_per_ms = _compute_rate(state)
+    if free_count <= 0 or is_disk_pace_exceeded(state):
+        pace.is_limited, pace.limited_at_ms = True, state.time_ms
     earned_count = pace.leases_per_ms * (state.time_ms - pace.updated_at_ms)
     pace.updated_at_ms = state.time_ms
     burst_count = _BURST_STEP_SHARE * state.scheduling.step_duration_ms * pace.leases_per_ms
@@ -79,19 +87,31 @@ def _record_lease_time(state: CellState) -> None:
     times_ms[:] = [*times_ms[-_LEASE_TIME_COUNT:], (sample_id, state.time_ms)]
 
 
-def _measure_sustainable_rate(state: CellState, free_count: float) -> float:
-    """Call at a checkpoint, before it has released any space. Return 0 if no pace is needed."""
-    pace = state.scheduling.disk_pace
+def _estimate_space_count(state: CellState) -> float:
+    """Return how many samples the space holds, which a setting or their size may change."""
     size_bytes = estimate_spare_bytes(state) + estimate_sealed_bytes(state)
-    sample_count = (size_bytes + estimate_step_bytes(state)) / state.retention.mean_payload_size
+    return (size_bytes + estimate_step_bytes(state)) / state.retention.mean_payload_size
+
+
+def _record_lifetime(state: CellState, free_count: float) -> None:
+    """Call at a checkpoint, before it has released any space."""
+    pace, space_count = state.scheduling.disk_pace, _estimate_space_count(state)
+    if (used_count := space_count - free_count) > max(0.0, _MIN_USED_SHARE * space_count):
+        lifetime_ms = max(1.0, state.time_ms - _estimate_lease_time_ms(state, used_count))
+        pace.lifetimes_ms = [*pace.lifetimes_ms[1 - _LIFETIME_COUNT :], lifetime_ms]
+
+
+def _compute_rate(state: CellState) -> float:
+    """Return 0 if leases are not to be paced."""
+    lifetimes_ms, space_count = (
+        state.scheduling.disk_pace.lifetimes_ms,
+        _estimate_space_count(state),
+    )
     min_count = _MIN_STEP_COUNT * state.settings.min_batch_samples / state.cell_count
-    used_count = sample_count - free_count
-    if sample_count < min_count or used_count < _MIN_USED_SHARE * sample_count:
+    if space_count < min_count or not lifetimes_ms:
         return 0.0
-    lifetime_ms = max(1.0, state.time_ms - _estimate_lease_time_ms(state, used_count))
-    lifetimes_ms = pace.lifetimes_ms = [*pace.lifetimes_ms[1 - _LIFETIME_COUNT :], lifetime_ms]
     index = min(_LIFETIME_INDEX, len(lifetimes_ms) // 2)
-    return (1 - _FREE_SHARE) * sample_count / sorted(lifetimes_ms)[index]
+    return (1 - _FREE_SHARE) * space_count / sorted(lifetimes_ms)[index]
 
 
 def _estimate_lease_time_ms(state: CellState, later_count: float) -> float:

@@ -76,7 +76,12 @@ def find_slow_stage(state: CellState) -> IntakeStage | None:
     is_lasting = budget.spent_at_ms - budget.started_at_ms >= _MIN_REPORTED_MS
     if budget.max_sample_id is not None and is_recent and is_lasting:
         return budget.stage
-    return IntakeStage.DISK_LIMIT if state.scheduling.disk_pace.leases_per_ms else None
+    pace, max_age_ms = (
+        state.scheduling.disk_pace,
+        max(_MIN_REPORTED_MS, state.scheduling.step_duration_ms),
+    )
+    is_paced = pace.leases_per_ms and state.time_ms - pace.limited_at_ms <= max_age_ms
+    return IntakeStage.DISK_LIMIT if is_paced else None
 
 
 def is_delayed_by_intake(state: CellState, sample: Sample) -> bool:

@@ -196,6 +196,7 @@ class DiskPace(Struct):
     # The last checkpoint, and whether the pace or the disk limit has refused leases since.
     checkpoint_version: int = 0
     is_limited: bool = False
+    limited_at_ms: int = 0
     # Evenly spaced values of `last_sample_id`, each with the time at which it was reached.
     lease_times_ms: list[tuple[int, int]] = []
     # At each recent checkpoint, for how long the leases had lasted that then took space.
