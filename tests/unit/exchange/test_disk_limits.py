@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from rollex.exchange.cell.retention import disk_space
 from rollex.protocol.commands import Outcome
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import IsCheckpointDue
@@ -89,3 +90,34 @@ def count_lines_of_ban(earlier_ban_count):
 
 def test_the_cost_of_releasing_evidence_is_linear_in_the_number_of_bans():
     assert count_lines_of_ban(800) < 12 * count_lines_of_ban(80)
+
+
+def test_records_of_tiny_samples_make_a_checkpoint_due_and_stop_leases(monkeypatch):
+    """Their payloads take about a hundredth of the limit."""
+    monkeypatch.setattr(disk_space, "_SNAPSHOT_MARGIN_BYTES", 0)
+    step_count, limit_mb = 500, 15
+    harness = Harness(
+        min_batch_samples=step_count,
+        max_batch_samples=step_count,
+        retention=RetentionSettings(disk_limit_mb=limit_mb),
+    )
+    volunteer, due_versions = harness.add_volunteer(), []
+
+    def train_without_checkpoints():
+        for version in range(15):
+            for _ in range(step_count):
+                volunteer.submit(volunteer.take_lease(), token_count=4)
+            harness.verify_all()
+            harness.consume()
+            due_versions.extend([version] * harness.exchange.query(IsCheckpointDue()))
+            harness.publish(has_checkpoint=False)
+
+    with pytest.raises(RefusedError, match="with a checkpoint"):
+        train_without_checkpoints()
+    assert due_versions[0] == harness.state.version // 2
+    assert disk_space.count_free_bytes(harness.state) <= 0
+    harness.publish()
+    for _ in range(50):
+        harness.advance_time()
+    harness.archive_pages()
+    assert disk_space.count_free_bytes(harness.state) > 0

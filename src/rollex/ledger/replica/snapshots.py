@@ -50,6 +50,8 @@ MAX_NEEDED_SNAPSHOT_TIME_SHARE = 0.05
 _PAUSE_FACTOR_RANGE = (0.75, 1.25)
 # The size of a snapshot and the log after it, from which the state counts as large.
 LARGE_STATE_BYTES = 16 * 2**20
+# A snapshot of up to this fraction of the log's least limit is never deferred.
+_SMALL_SNAPSHOT_DIVISOR = MAX_SNAPSHOT_DEFERRAL
 # From this lag a follower skips entries, and a leader expects no snapshot from it.
 SKIP_LAG_MS = 5000
 # From this lag it also takes a snapshot that the third node has not confirmed.
@@ -63,9 +65,9 @@ _COPY_RETRY_INTERVAL_S = 1.0
 _COPY_TIMEOUT_S = 30.0
 _NEXT_CHUNK_TIMEOUT_S = (1 + _CHUNK_PAUSE_FACTOR) * CALL_TIMEOUT_S
 _PEER_POLL_INTERVAL_S = 1.0
-# After a requested snapshot, a follower's limits are this much higher, so that the leader's next
-# request comes before the follower's own snapshot is due.
-_REQUESTED_SNAPSHOT_SLACK = 2
+# The leader's request must come before a follower's own snapshot is due. So after a requested one
+# a follower's pause is this much longer, and the leader begins at this share of the log's limit.
+_REQUESTED_SNAPSHOT_SLACK, _REQUEST_SHARE_OF_LIMIT = 2, 0.75
 # Both followers lag after a requested snapshot, for up to this many times its duration. That is no
 # overload, so the leader does not report it.
 _FORK_LAG_DURATION_FACTOR = 5
@@ -207,14 +209,15 @@ class Snapshots:
         if await self._skip_entries() or (leader is None and core.is_applier_stalled):
             return
         # In proportion to the snapshot's size, which bounds write amplification.
+        limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
+        due_bytes = limit_bytes if leader is None else int(_REQUEST_SHARE_OF_LIMIT * limit_bytes)
         slack_factor = self._slack_factor if leader is None else 1
-        due_bytes = limit_bytes = slack_factor * max(self._min_interval_bytes, self.snapshot_bytes)
         # A new snapshot would restart a peer's copy of the current one.
         is_sending = leader is not None and leader.is_sending_snapshot
         is_sending |= time.monotonic() < self._served_until
         is_catching_up = core.jobs.backlog_bytes > EARLY_SNAPSHOT_LOG_BYTES
         if not (is_sending or is_catching_up) and self._is_early_snapshot_cheap(slack_factor):
-            due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
+            due_bytes = min(due_bytes, EARLY_SNAPSHOT_LOG_BYTES)
         if not core.is_snapshot_due(due_bytes):
             return
         is_small = self.snapshot_bytes + core.count_log_bytes() < LARGE_STATE_BYTES
@@ -225,8 +228,8 @@ class Snapshots:
         started_at = time.monotonic()
         if await self._copy_snapshot() or await self._request_snapshots(leader):
             return
-        # Without two followers, the deferral only spreads the cost of a fork.
-        base_bytes = limit_bytes if _has_two_snapshot_sources(leader) else self.snapshot_bytes
+        # A fork's cost follows the state's size, so only a large one lets the log pass its limit.
+        base_bytes = max(self.snapshot_bytes, self._min_interval_bytes // _SMALL_SNAPSHOT_DIVISOR)
         is_overdue = core.count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * base_bytes
         if is_overdue and core.is_snapshot_due(limit_bytes):
             await self._fork_snapshot()

@@ -5,7 +5,7 @@ import math
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CONSUMED, LEASED
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import CellDiskUse
-from rollex.protocol.limits import BLOB_SHARE_OF_DISK
+from rollex.protocol.limits import BLOB_SHARE_OF_DISK, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 
@@ -17,6 +17,11 @@ _UNUSED_SHARE_OF_BLOBS = 1 / 16
 _SIZE_WEIGHT, _MEASURED_SAMPLE_COUNT = 1 / 512, 64
 # New samples may be this much larger than the consumed ones before a step's estimate ignores it.
 _MAX_SIZE_GROWTH = 1.5
+# Until its page is archived, a sample takes this much in the replica's snapshot. The disk also has
+# the next snapshot, and a log of up to that size.
+_SNAPSHOT_BYTES_PER_SAMPLE, _SNAPSHOT_COPY_COUNT = 192, 3
+# A snapshot may have this much beyond its share of the limit, which the documented margin covers.
+_SNAPSHOT_MARGIN_BYTES = 4 * 2**20
 
 
 def get_blob_limit_bytes(settings: RunSettings) -> float:
@@ -24,8 +29,22 @@ def get_blob_limit_bytes(settings: RunSettings) -> float:
     return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * BLOB_SHARE_OF_DISK
 
 
+def get_unarchived_sample_limit(settings: RunSettings) -> float:
+    """Return how many samples' records fit in the part of the limit that blobs do not get."""
+    replica_bytes = get_blob_limit_bytes(settings) * (1 / BLOB_SHARE_OF_DISK - 1)
+    snapshot_bytes = replica_bytes / _SNAPSHOT_COPY_COUNT + _SNAPSHOT_MARGIN_BYTES
+    return snapshot_bytes / _SNAPSHOT_BYTES_PER_SAMPLE
+
+
 def count_free_bytes(state: CellState) -> float:
-    """Return the space for new leases."""
+    """Return the size of the new leases' payloads for which both blobs and records have space."""
+    unarchived_count = len(state.samples.pages) * SAMPLES_PER_ARCHIVE_PAGE
+    free_count = get_unarchived_sample_limit(state.settings) - unarchived_count
+    record_bound = free_count * (state.retention.mean_payload_size or math.inf)
+    return min(count_free_blob_bytes(state), record_bound)
+
+
+def count_free_blob_bytes(state: CellState) -> float:
     files = state.retention.file_use
     reserved_bytes = max(0, files.reserved_bytes + files.growth_bytes - files.upload_bytes)
     return _count_unused_bytes(state) - reserved_bytes
@@ -36,7 +55,7 @@ def needs_small_bundles(state: CellState) -> bool:
     limit_bytes = get_blob_limit_bytes(state.settings)
     return (
         state.blobs.unused_bytes > _UNUSED_SHARE_OF_BLOBS * limit_bytes
-        and count_free_bytes(state) < limit_bytes / 2
+        and count_free_blob_bytes(state) < limit_bytes / 2
     )
 
 
@@ -92,9 +111,11 @@ def _estimate_trained_size(state: CellState) -> float:
 
 
 def estimate_sealed_bytes(state: CellState) -> float:
-    return sum(
-        len(batch.sample_ids) for batch in state.batches.committed_batches.values()
-    ) * _estimate_trained_size(state)
+    return _count_sealed_samples(state) * _estimate_trained_size(state)
+
+
+def _count_sealed_samples(state: CellState) -> int:
+    return sum(len(batch.sample_ids) for batch in state.batches.committed_batches.values())
 
 
 def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
@@ -113,6 +134,8 @@ def is_checkpoint_due(state: CellState, route_bytes: int = 0, added_bytes: int =
 
     It releases the sealed batches and `route_bytes`. The next version needs `added_bytes`.
     """
+    if 2 * _count_sealed_samples(state) > get_unarchived_sample_limit(state.settings):
+        return True
     spare_bytes = estimate_spare_bytes(state) - added_bytes - state.retention.file_use.growth_bytes
     spare_bytes = max(spare_bytes - count_protected_bytes(state), spare_bytes / 2, 0)
     return estimate_sealed_bytes(state) + route_bytes > spare_bytes
@@ -120,6 +143,8 @@ def is_checkpoint_due(state: CellState, route_bytes: int = 0, added_bytes: int =
 
 def is_checkpoint_required(state: CellState, route_bytes: int = 0, added_bytes: int = 0) -> bool:
     """Return whether no step would fit after a version without a checkpoint."""
+    if _count_sealed_samples(state) >= get_unarchived_sample_limit(state.settings):
+        return True
     releasable_bytes = estimate_sealed_bytes(state) + route_bytes
     return releasable_bytes > 0 >= estimate_spare_bytes(state) - added_bytes
 

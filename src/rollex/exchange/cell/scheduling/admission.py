@@ -3,6 +3,7 @@
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
 from rollex.exchange.cell.retention.disk_space import (
     count_available_bytes,
+    count_free_blob_bytes,
     count_free_bytes,
     estimate_sealed_bytes,
     estimate_step_bytes,
@@ -71,7 +72,7 @@ def enforce_retention(state: CellState, limit: int) -> bool:
     """Evict up to `limit` retained payloads, and return whether the limit was reached."""
     retention = state.settings.retention
     max_age_ms = int(retention.payload_age_hours * 3_600_000)
-    free_bytes = count_free_bytes(state) - estimate_step_bytes(state)
+    free_bytes = count_free_blob_bytes(state) - estimate_step_bytes(state)
     max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
     return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
 

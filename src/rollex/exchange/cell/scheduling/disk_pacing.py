@@ -14,6 +14,7 @@ from rollex.exchange.cell.retention.disk_space import (
     estimate_spare_bytes,
     estimate_step_bytes,
     get_blob_limit_bytes,
+    get_unarchived_sample_limit,
 )
 from rollex.exchange.cell.scheduling.task_limit import count_active_tasks
 from rollex.exchange.cell.state import CellState
@@ -81,8 +82,9 @@ def _record_lease_time(state: CellState) -> None:
     if times_ms and times_ms[-1][0] == sample_id:
         times_ms.pop()
     elif times_ms:
-        leased_bytes = (sample_id - times_ms[-1][0]) * state.retention.mean_payload_size
-        if leased_bytes * _LEASE_TIME_COUNT < get_blob_limit_bytes(state.settings):
+        count, settings = (sample_id - times_ms[-1][0]) * _LEASE_TIME_COUNT, state.settings
+        fits_blobs = count * state.retention.mean_payload_size < get_blob_limit_bytes(settings)
+        if fits_blobs and count < get_unarchived_sample_limit(settings):
             return
     times_ms[:] = [*times_ms[-_LEASE_TIME_COUNT:], (sample_id, state.time_ms)]
 
@@ -90,7 +92,8 @@ def _record_lease_time(state: CellState) -> None:
 def _estimate_space_count(state: CellState) -> float:
     """Return how many samples the space holds, which a setting or their size may change."""
     size_bytes = estimate_spare_bytes(state) + estimate_sealed_bytes(state)
-    return (size_bytes + estimate_step_bytes(state)) / state.retention.mean_payload_size
+    payload_count = (size_bytes + estimate_step_bytes(state)) / state.retention.mean_payload_size
+    return min(payload_count, get_unarchived_sample_limit(state.settings))
 
 
 def _record_lifetime(state: CellState, free_count: float) -> None:
