@@ -19,7 +19,7 @@ And both followers lag at once: no commit waits for a follower's applier, so tha
 | The leader forks for all its snapshots | 2 s of page faults for each, on the applier that bounds the cell ([step-end.md](step-end.md)) |
 | The leader transfers leadership before each snapshot | The successor has just lost its huge pages, and may be a slower machine |
 
-**Cost.** The checksums take 0.8% of an applier's core with a large state. While a follower is down or lags, the leader forks: at 32 MiB of log, or four times the snapshot's size if that is more.
+**Cost.** The checksums take 0.8% of an applier's core with a large state. If no copy succeeds, as while a follower is down or lags, the leader forks: at 32 MiB of log, or four times the snapshot's size if that is more.
 A leader that fails just after a requested snapshot has a successor that lags by its fork. Neither was measured at 40,000 workers.
 
 **Open.**
