@@ -78,22 +78,31 @@ def list_first_parts(run, seals, offer_times):
     return parts
 
 
-def list_allowed_rewards(run, batch, sample, first_part, known_size):
+def list_unbanned_rewards(run, batch, group_id, first_part):
+    """Return the sets of rewards that the bans before `batch` may have left of `first_part`."""
+    (count, total), members, fixed_at = first_part
+
+    def may_be_banned(name):
+        causes = run.history.ban_causes.get(name, ())
+        return any(fixed_at - MAX_SEAL_DURATION_S < each < batch["time"] for each in causes)
+
+    kept = [each for each in members if not may_be_banned(run.reveals[each["sample_id"]]["name"])]
+    if len(members) < count and not any(map(may_be_banned, run.names_by_group[group_id])):
+        return {(count, total)}
+    kept_count, kept_total = len(kept), int(sum(each["reward"] for each in kept))
+    removable = list_subsets((count - kept_count, total - kept_total))
+    return {(kept_count + extra_count, kept_total + ones) for extra_count, ones in removable}
+
+
+def list_allowed_rewards(run, batch, sample, first_part, known_size, allows_bans):
     """Return the sets of members' rewards that the baseline of `sample` may have."""
     rewards, members, fixed_at = first_part
     is_member, is_complete = sample in members, len(members) == rewards[0]
     if is_member and batch["time"] == fixed_at:
         return {rewards}
-    causes, reveal = run.history.ban_causes, run.reveals[sample["sample_id"]]
-    names = run.names_by_group[sample["group"][0]]
-    if is_complete:
-        names = [run.reveals[each["sample_id"]]["name"] for each in members]
-    has_ban = any(
-        fixed_at - MAX_SEAL_DURATION_S < caused_at < batch["time"]
-        for name in names
-        for caused_at in causes.get(name, ())
-    )
-    companions, allowed = list_subsets(rewards) if has_ban else {rewards}, set()
+    reveal, companions, allowed = run.reveals[sample["sample_id"]], {rewards}, set()
+    if allows_bans:
+        companions |= list_unbanned_rewards(run, batch, sample["group"][0], first_part)
     if not is_member:
         allowed |= {(count + 1, total + int(sample["reward"])) for count, total in companions}
     is_regenerated = run.key_counts[reveal["task_id"], reveal["seed"]] > 1
@@ -137,12 +146,12 @@ def check_baselines(run, inherited_group_ids):
     max_size = run.history.settings["group_size"]
     any_rewards = {(count, total) for count in range(1, max_size + 1) for total in range(count + 1)}
 
-    def is_consistent(seals, first_part):
+    def is_consistent(seals, first_part, allows_bans=True):
         size = max(len(seals), *(sample["group"][1] for _, sample in seals))
         for batch, sample in seals:
             allowed = any_rewards
             if first_part:
-                allowed = list_allowed_rewards(run, batch, sample, first_part, size)
+                allowed = list_allowed_rewards(run, batch, sample, first_part, size, allows_bans)
             if not is_baseline_allowed(run, sample, allowed, priors.get(batch["step"])):
                 return False
         return True
@@ -153,6 +162,10 @@ def check_baselines(run, inherited_group_ids):
         parts = [None] if is_inherited else list_first_parts(run, seals, offer_times)
         index = next((i for i, part in enumerate(parts) if is_consistent(seals, part)), None)
         run.counts["groups_split_by_an_uncommitted_batch"] += bool(index)
+        run.counts["groups_across_a_restore"] += is_inherited
+        run.counts["groups_with_a_possible_ban"] += index is not None and not is_consistent(
+            seals, parts[index], allows_bans=False
+        )
         if index is None:
             keys = "sample_id", "reward", "group", "baseline"
             rows = [

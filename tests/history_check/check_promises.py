@@ -5,6 +5,7 @@ Exit code: 0 without a violation, 1 with one, 2 if the harness failed.
 
 import argparse
 import asyncio
+import contextlib
 import gc
 import json
 import os
@@ -21,9 +22,11 @@ from pathlib import Path
 import uvloop
 from checker import check_history, load_history
 from cluster import ScenarioTimeoutError, wait_until
-from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, POWER_LOSSES, FaultInjector, Fleet
+from exceptions import format_exceptions
+from faults import FAULT_WEIGHTS, INTERCEPTED_DISK_FAULTS, OPERATOR_ACTIONS, FaultInjector, Fleet
+from host_faults import NAMESPACE_FAULTS, enter_mount_namespace, list_unsupported_faults, mount_disk
 from mutations import list_mutation_results
-from scenario import Scenario
+from scenario import WORKER_DIRECTORY, Scenario
 from worker import EPISODE_MAX_TOKENS
 
 from rollex.protocol.errors import UnavailableError
@@ -46,6 +49,7 @@ PROFILES = {
         | {"verification.audit_hold_s": 0.5, "max_context_lag": 6},
         {"checkpoint_interval": 2, "is_checkpoint_external": True, "rank_count": 3},
     ),
+    "problem_set": ({"baseline": "problem_set", "max_lag": 2}, {"checkpoint_interval": 3}),
     "no_lag": ({"max_lag": 0, "min_batch_samples": 600}, {"checkpoint_interval": 3}),
     "changing_lag": ({}, {"checkpoint_interval": 4, "rank_count": 2}),
     "faulty_problems": (
@@ -101,7 +105,8 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=60)
     parser.add_argument("--generation-s", type=float, default=0.4)
     parser.add_argument("--applier-share", type=float, default=1.0, help="of the time that it runs")
-    parser.add_argument("--faults", default=",".join(FAULT_WEIGHTS), help="may be empty")
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--faults", help="may be empty; by default, all that the host supports")
     parser.add_argument("--require-each-fault", action="store_true", help="extends the duration")
     parser.add_argument("--quiet-versions", type=int, default=6, help="most between two faults")
     parser.add_argument("--operator-actions", default=OPERATOR_ACTIONS, help="may be empty")
@@ -116,6 +121,13 @@ def parse_arguments():
     arguments = parser.parse_args()
     if unknown := set(arguments.run_changes.split(",")) - {"", *RUN_CHANGES}:
         parser.error(f"--run-changes has unknown names: {sorted(unknown)}")
+    unsupported = list_unsupported_faults()
+    if arguments.faults is None:
+        arguments.faults = ",".join(name for name in FAULT_WEIGHTS if name not in unsupported)
+        if unsupported:
+            print(f"faults that this host does not support: {unsupported}")
+    elif unsupported := [name for name in unsupported if name in arguments.faults]:
+        parser.error(f"this host does not support {unsupported}; see README.md")
     return arguments
 
 
@@ -189,7 +201,9 @@ async def record_history(arguments, directory):
     base_port = int(os.environ.get("PORT_BASE", 10000))
     scenario = Scenario(directory, base_port, arguments.cells, run_settings, trainer_options)
     scenario.cluster.set_cell_count(arguments.cells - arguments.run_changes.count("add_cell"))
-    scenario.cluster.has_undo_journals = any(name in arguments.faults for name in POWER_LOSSES)
+    scenario.cluster.has_undo_journals = any(n in arguments.faults for n in INTERCEPTED_DISK_FAULTS)
+    scenario.cluster.has_clock_offsets = "jump_clock" in arguments.faults
+    scenario.cluster.has_tls = arguments.tls
     if arguments.profile == "changing_lag":
         scenario.choose_overrides = choose_lag_overrides
     async with scenario:
@@ -255,8 +269,10 @@ async def record_history(arguments, directory):
 def run_check(arguments, directory):
     if not arguments.check_only:
         directory.mkdir(parents=True, exist_ok=True)
+        has_disk = "fill_worker_disk" in arguments.faults
         try:
-            uvloop.run(record_history(arguments, directory))
+            with mount_disk(directory / WORKER_DIRECTORY) if has_disk else contextlib.nullcontext():
+                uvloop.run(record_history(arguments, directory))
         finally:
             shutil.rmtree(directory / "data", ignore_errors=True)
             for path in directory.glob("backup-*.tar"):
@@ -264,6 +280,8 @@ def run_check(arguments, directory):
     events = load_history(directory)
     violations, measurements = check_history(events)
     print(json.dumps(measurements, sort_keys=True))
+    for line in format_exceptions(measurements):
+        print(line)
     print(f"expected: no violation; got: { {key: len(v) for key, v in violations.items()} }")
     for predicate, details in violations.items():
         for detail in details[:3]:
@@ -282,6 +300,8 @@ def run_check(arguments, directory):
 
 if __name__ == "__main__":
     parsed_arguments = parse_arguments()
+    if any(name in parsed_arguments.faults for name in NAMESPACE_FAULTS):
+        enter_mount_namespace()
     random.seed(parsed_arguments.seed)
     gc.set_threshold(200_000)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

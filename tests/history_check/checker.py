@@ -17,6 +17,7 @@ from itertools import accumulate, pairwise
 import msgspec
 from baselines import check_baselines
 from blake3 import blake3
+from inexact_replays import check_inexact_replays, is_wrong_replay_refusal
 from normalization import normalize_history
 from reservations import check_reservations
 from votes import (
@@ -25,6 +26,7 @@ from votes import (
     check_honest_bans,
     check_votes,
     find_quorum_time,
+    index_exclusions,
     index_votes,
     is_confirmed_by_faulty_host,
     is_confirming,
@@ -57,14 +59,17 @@ FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
 DISPUTING_OUTCOMES = "suspected", "doubtful", "error"
 # A session ends 30 s after its last demand, and lives while its demands are answered this often.
 MAX_SESSION_LIFETIME_S, MAX_UNANSWERED_S = 40.0, 15.0
+WRONG_MODEL_NOISE = 2**32
 
 
 def encode_weights(chain, noise=0):
     """Return a safetensors file whose only tensor is the 32 bytes of `chain` and a constant part.
 
     With that part, a snapshot has the size of about 20 deltas, so the learner merges deltas.
+    The 32 bits of `noise` are the two low bits of 16 bytes. `WRONG_MODEL_NOISE` replaces the part.
     """
-    data = bytes.fromhex(chain) + blake3(b"constant").digest(1199) + bytes([noise])
+    data = bytes.fromhex(chain) + blake3(b"%d" % (noise == WRONG_MODEL_NOISE)).digest(1184)
+    data += bytes(noise >> shift & 3 for shift in range(0, 32, 2))
     tensor = {"dtype": "U8", "shape": [len(data)], "data_offsets": [0, len(data)]}
     return struct.pack("<Q", 80) + json.dumps({"chain": tensor}).ljust(80).encode() + data
 
@@ -184,6 +189,7 @@ class History:
         for run_id in sorted(events_by_run, key=lambda key: start_times.get(key, -math.inf)):
             self.runs[run_id] = Run(self, run_id, events_by_run[run_id])
         self.index_bans()
+        self.exclusions = index_exclusions(self)
 
     def report_violation(self, predicate, detail):
         self.violations[predicate].append(detail)
@@ -270,10 +276,7 @@ class History:
         self.catch_times = {n: [c["time"] for c in each] for n, each in self.catches.items()}
 
     def may_be_lifted(self, name, start, end):
-        """A restore counts as a lift of the bans that began after its backup did.
-
-        So does `cell abandon`, of those that the cell may not have reported.
-        """
+        """A restore counts as a lift of the bans that began after its backup did."""
         if any(begin < end and start < finish for begin, finish in self.lifts.get(name, ())):
             return True
         # Each is the interval of a loss, and that in which the surviving state was copied.
@@ -281,9 +284,6 @@ class History:
             (e["invoked_at"], e["time"], e["backup"]["invoked_at"], e["backup"]["returned_at"])
             for e in self.events["restore"]
         ]
-        for event in self.events["abandonment"] if name in self.abandoned_names else ():
-            lost_at = event["started_at"]
-            losses.append((lost_at, event["time"], lost_at - CELL_TIMEOUT_S, lost_at))
         return any(
             start < finish
             and begin < end
@@ -565,7 +565,8 @@ class History:
                 self.report_violation("crash", str(event))
         for event in self.events["trainer_error"]:
             self.counts[f"trainer_{event['reason']}"] += 1
-            if event["reason"] != "fenced" and not self.is_rank_count_refusal(event):
+            is_expected = self.is_rank_count_refusal(event) or is_wrong_replay_refusal(self, event)
+            if event["reason"] != "fenced" and not is_expected:
                 self.report_violation("R10", str(event))
         for event in self.events["command"]:
             self.counts[f"command_{event['action']}"] += event["code"] == 0
@@ -634,6 +635,7 @@ class Run:
             check()
         check_reservations(self)
         check_votes(self)
+        check_inexact_replays(self)
 
     def check_replays(self):
         """After a change of the rank count, the ranks' parts of a batch together replay it."""
@@ -728,6 +730,9 @@ class Run:
                 keys.add(key)
                 self.trained[sample["sample_id"]] = step, sample, reveal
                 self.counts["trained"] += run is self
+                self.counts["trained_from_the_shipped_worker"] += (
+                    run is self and "is_shipped" in reveal
+                )
         for sample_id, (batch, _, _) in self.seals.items():
             trained_step = self.trained.get(sample_id, [None])[0]
             if batch["step"] < self.version and trained_step != batch["step"]:
@@ -1105,16 +1110,21 @@ class Run:
             if name in forger_names or reputation <= min_reputation * (1 + deduction_counts[name]):
                 continue
             causes = [t for n in history.names_by_account[account] for t in history.ban_causes[n]]
-            if history.names_by_account[account] & history.abandoned_names:
-                # The ban of an unknown account costs all of the abandoned cell's their reputation.
-                causes += [event["time"] for event in history.events["abandonment"]]
-            if history.has_disk_limit:
-                # The limit may have ended an audit that has no verdict.
-                causes += [e["time"] for e in self.list_pending_checks(name, 1e98, math.inf)]
             end = min(causes, default=math.inf) - 30
             if reveals[0]["time"] < end:
                 reveals_by_name[name] = [reveal for reveal in reveals if reveal["time"] < end]
         return reveals_by_name
+
+    def find_trust_exception(self, reveal):
+        """Return the key of exceptions.py that explains audits above the rate up to `reveal`."""
+        history, at_time = self.history, reveal["time"]
+        # The ban of an unknown account costs all of the abandoned cell's their reputation.
+        names = history.names_by_account[reveal["account"]]
+        if names & history.abandoned_names and history.follows_abandonment(at_time):
+            return "trust_lost_with_a_cell"
+        if history.has_disk_limit and self.list_pending_checks(reveal["name"], 1e98, at_time):
+            return "trust_lost_at_the_disk_limit"
+        return None
 
     def list_contradicted_ids(self):
         """A volunteer's check and its sample are both audited if their generations differ."""
@@ -1162,7 +1172,9 @@ class Run:
             for key in sample_ids[:queued_count]:
                 assigned_times.setdefault(key, event["time"])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
-        extra_ids -= self.list_contradicted_ids()
+        contradicted_ids = extra_ids & self.list_contradicted_ids()
+        self.counts["audits_of_contradicted_samples"] += len(contradicted_ids)
+        extra_ids -= contradicted_ids
         for name, reveals in self.list_trusted_reveals().items():
             self.counts["trusted_workers"] += 1
             probation_end = self.find_probation_end(name)
@@ -1176,9 +1188,14 @@ class Run:
             ]
             self.counts["unexplained_audits"] += len(indexes)
             # The probation explains the first audits that a forfeit would cause.
-            divisor = 4 if name in self.probation_names else 1
-            first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT // divisor)
-            if first_index is not None:
+            audit_count = FORFEIT_AUDIT_COUNT // (4 if name in self.probation_names else 1)
+            first_index = find_audit_burst(indexes, audit_count)
+            if first_index is None:
+                continue
+            last_index = indexes[indexes.index(first_index) + audit_count - 1]
+            if exception := self.find_trust_exception(reveals[last_index]):
+                self.counts[exception] += 1
+            else:
                 detail = f"{name} is audited above its rate from {reveals[first_index]}"
                 self.report_violation("lost_trust", detail)
 
@@ -1378,12 +1395,6 @@ class Run:
             if len({event["published_hash"] for event in others}) > 1:
                 kinds = {event["published_hash"]: event["kind"] for event in others}
                 self.report_violation("P3b", f"version {version} has the hashes {kinds}")
-        hashes = {event["version"]: event["published_hash"] for event in events}
-        self.counts["inexact_replays"] += sum(
-            event["noisy_hash"] != hashes.get(event["version"])
-            for event in self.events["publish_invoked"]
-            if event["is_replay"] and "noisy_hash" in event
-        )
 
     def check_duplicate_refusals(self):
         """A `duplicate` refusal needs another reveal of the task, or failures that closed it."""
@@ -1704,6 +1715,9 @@ def check_history(events):
     history.measurements["recovery_s"] = [e["time"] - e["healed_at"] for e in by_kind["recovery"]]
     history.counts.update(
         {f"{kind}s": len(by_kind[kind]) for kind in ("fault", "restore", "new_run")}
+    )
+    history.counts["samples_of_abandoned_cells"] = sum(
+        history.is_abandoned(key) for run in history.runs.values() for key in run.acknowledged_at
     )
     history.counts["delayed_connections"] = sum(e["count"] for e in by_kind["delayed_connections"])
     if times := sorted(t for run in history.runs.values() for t in run.acknowledged_at.values()):

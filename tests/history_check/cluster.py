@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -14,13 +15,17 @@ from functools import partial
 from pathlib import Path
 
 import psutil
+from host_faults import SLEEP_PATCH, build_clock_environment
 from proxy import HOST, Link, ProxyEndpoint
+
+from rollex.cluster.provisioning.certificates import issue_certificate
 
 HARNESS_DIRECTORY = Path(__file__).absolute().parent
 CLIENT_SOURCES = ["learner-0-0", "learner-0-1", "operator-0-0"]
 # It connects without a proxy.
 OBSERVER = "observer-0-0"
 THROTTLE_PERIOD_S = 0.1
+REPLACEMENT_HOSTS = [f"127.0.0.{index}" for index in range(2, 34)]
 
 
 class ScenarioTimeoutError(Exception):
@@ -96,6 +101,7 @@ class Cluster:
         self.python_path = Path(sys.executable)
         # If True, servers start with the undo journal that a power loss needs.
         self.has_undo_journals = False
+        self.has_tls = self.has_clock_offsets = False
         import_paths = [directory / "plugins", HARNESS_DIRECTORY, os.environ.get("PYTHONPATH")]
         self.environment = os.environ | {
             "PYTHONPATH": os.pathsep.join(map(str, filter(None, import_paths))),
@@ -130,7 +136,8 @@ class Cluster:
         return [f"{role}-{cell}-{index}" for cell in cell_indexes for index in range(count)]
 
     def list_gateway_urls(self, cell_index):
-        return [f"http://{HOST}:{self.ports[n]}" for n in self.list_names("gateway", cell_index)]
+        scheme, names = "https" if self.has_tls else "http", self.list_names("gateway", cell_index)
+        return [f"{scheme}://{HOST}:{self.ports[name]}" for name in names]
 
     def get_config_path(self, source):
         return self.directory / f"{source}.toml"
@@ -163,6 +170,7 @@ class Cluster:
             "data_directory": f"data/{source}" if role == "verifier" else "data",
             "credentials_directory": "init/credentials",
             "cell_index": cell_index,
+            "tls": self.has_tls,
             "cells": [
                 {
                     "replica_addresses": list_addresses("replica", cell),
@@ -202,17 +210,33 @@ class Cluster:
         self.register_policy()
         await self.run_command("init", self.directory / "init", source=None)
         (self.directory / "init" / "rollex.toml").unlink()
+        if self.has_tls:
+            self.create_tls_contexts()
+        if self.has_clock_offsets:
+            (self.directory / "plugins" / "sitecustomize.py").write_text(SLEEP_PATCH)
         for source in [*self.sources, OBSERVER]:
             self.write_config(source)
         for key in self.proxy_ports:
             await self.start_proxy(key)
         self.start_roles(*self.roles)
 
+    def create_tls_contexts(self):
+        directory = self.directory / "init" / "credentials"
+        issue_certificate(directory, directory, REPLACEMENT_HOSTS)
+        server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        server_context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+        client_context = ssl.create_default_context(cafile=directory / "ca-certificate.pem")
+        self.tls_contexts = server_context, client_context
+
     async def start_proxy(self, key):
-        create_endpoint = partial(ProxyEndpoint, self.links[key])
+        link, (source, target) = self.links[key], map(parse_name, key)
+        # Only the commands of a replica's clients are recorded or delayed.
+        if self.has_tls and target[0] == "replica" and source[:2] != target[:2]:
+            link.tls_contexts = self.tls_contexts
+        create_endpoint = partial(ProxyEndpoint, link)
         address = self.proxy_hosts[key[1]], self.proxy_ports[key]
         self.listeners[key] = await asyncio.get_running_loop().create_server(
-            create_endpoint, *address
+            create_endpoint, *address, ssl=link.tls_contexts[0]
         )
 
     @contextlib.asynccontextmanager
@@ -222,7 +246,8 @@ class Cluster:
         The old address refuses connections. If `is_silent`, it first accepts and ignores them.
         """
         self.replacement_count += 1
-        self.proxy_hosts |= dict.fromkeys(names, f"127.0.0.{self.replacement_count % 250 + 2}")
+        host = REPLACEMENT_HOSTS[self.replacement_count % len(REPLACEMENT_HOSTS)]
+        self.proxy_hosts |= dict.fromkeys(names, host)
         keys = [key for key in self.links if key[1] in names]
         old_proxies = [(self.links[key], self.listeners[key]) for key in keys]
         for key in keys:
@@ -248,7 +273,13 @@ class Cluster:
         for listener in self.listeners.values():
             listener.close()
 
+    def get_clock_path(self, name):
+        return self.directory / f"{name}.clock"
+
     def spawn_process(self, name, command):
+        environment = self.environment | {"PROCESS_NAME": name}
+        if self.has_clock_offsets:
+            environment |= build_clock_environment(self.get_clock_path(name))
         with (self.directory / f"{name}.log").open("ab") as log_file:
             self.processes[name] = subprocess.Popen(
                 [str(part) for part in command],
@@ -256,7 +287,7 @@ class Cluster:
                 stdout=log_file,
                 stderr=log_file,
                 cwd=self.directory,
-                env=self.environment | {"PROCESS_NAME": name},
+                env=environment,
                 start_new_session=True,
             )
 

@@ -9,9 +9,10 @@ import subprocess
 import time
 
 from cluster import CLIENT_SOURCES, ScenarioTimeoutError, parse_name, wait_until
+from host_faults import WORKER_DISK_SIZE, resize_disk, set_clock_offset
 from proxy import DelayRule, Shaper
 from racing_worker import RacingWorker
-from scenario import OPERATOR, WORKER_IDS_PER_CELL
+from scenario import OPERATOR, SHIPPED_WORKER, WORKER_DIRECTORY, WORKER_IDS_PER_CELL
 from worker import SILENCE_TIMEOUT_S, Worker
 
 from rollex import RollexError
@@ -42,8 +43,13 @@ FAULT_WEIGHTS = {
     "corrupt_verifier": 5,
     "bias_verifier": 3,
     "restart_verifier_repeatedly": 1,
+    "fill_node_disks": 2,
+    "fill_worker_disk": 2,
+    "jump_clock": 2,
 }
-POWER_LOSSES = "recover_with_trusted_disks", "lose_power"
+# These need the servers of journaled_server.py.
+INTERCEPTED_DISK_FAULTS = "recover_with_trusted_disks", "lose_power", "fill_node_disks"
+CLOCK_OFFSETS_S = [5, 3600, 86_400, 300 * 86_400]
 # Syncs take this long just before a power loss, so that some writes are always unsynced.
 SLOW_SYNC_MS = 100
 # After a power loss, this many samples that were acknowledged before it are read, and all since.
@@ -391,12 +397,56 @@ class FaultInjector:
                 await sleep_randomly(2, 7)
                 self.scenario.record_event("outage", cell=cell_index, started_at=started_at)
 
+    def open_conditions(self, cell_index, node_indexes):
+        names = [self.cluster.get_node_directory(cell_index, index).name for index in node_indexes]
+        return [NodeConditions.open_file(self.cluster.directory / f"{n}.conditions") for n in names]
+
+    async def fill_node_disks(self):
+        """Every write of one, two or all nodes fails with ENOSPC. Other faults may restart them."""
+        cell_index = random.randrange(self.cluster.cell_count)
+        reserved_names = [f"full-disk-{cell_index}"]
+        if not self.are_available(reserved_names):
+            return
+        node_indexes = random.sample(range(3), random.choice([1, 1, 2, 3]))
+        conditions = self.open_conditions(cell_index, node_indexes)
+        with self.record_fault(f"disk_full {node_indexes}", reserved_names):
+            for each in conditions:
+                each.is_disk_full = 1
+            started_at = time.monotonic()
+            await sleep_randomly(2, 15)
+            if len(node_indexes) > 1:
+                self.scenario.record_event("outage", cell=cell_index, started_at=started_at)
+            for each in conditions:
+                each.is_disk_full = 0
+
+    async def fill_worker_disk(self):
+        """The shipped worker's file system has no free block. The worker may be killed on it."""
+        path = self.scenario.directory / WORKER_DIRECTORY
+        if not self.are_available([SHIPPED_WORKER]):
+            return
+        with self.record_fault("worker_disk_full", [SHIPPED_WORKER]):
+            await wait_until(
+                lambda: resize_disk(path, max(1, shutil.disk_usage(path).used)), "a full disk"
+            )
+            await sleep_randomly(3, 12)
+            if random.random() < 0.5:
+                await self.cluster.kill_processes(SHIPPED_WORKER)
+                await sleep_randomly(0, 6)
+            await wait_until(lambda: resize_disk(path, WORKER_DISK_SIZE), "a disk with space")
+
+    async def jump_clock(self):
+        """Move the wall clocks of a third of the processes. They stay until their next jump."""
+        names = [name for name in self.cluster.processes if random.random() < 1 / 3]
+        with self.record_fault(f"clock_jump of {len(names)} processes"):
+            for name in names:
+                offset_s = random.choice(CLOCK_OFFSETS_S) * random.choice([-1, 1])
+                set_clock_offset(self.cluster.get_clock_path(name), offset_s)
+            await sleep_randomly(2, 4)
+
     async def drop_unsynced_writes(self, cell_index, node_indexes):
         """Kill the nodes, undo their unsynced writes and delete their markers. Return the time."""
         cluster = self.cluster
-        directories = [cluster.get_node_directory(cell_index, index) for index in node_indexes]
-        paths = [cluster.directory / f"{each.name}.conditions" for each in directories]
-        conditions = [NodeConditions.open_file(path) for path in paths]
+        conditions = self.open_conditions(cell_index, node_indexes)
         for each in conditions:
             each.fsync_ms = random.choice([0, SLOW_SYNC_MS, SLOW_SYNC_MS])
         await sleep_randomly(0.5, 1.5)

@@ -224,6 +224,35 @@ class MutationBuilder:
     def plant_checkpoint_of_inexact_replay(self):
         return "P3c", *self.replace_event(self.events["session"][-1], weights_hash="00")
 
+    def find_inexact_step(self):
+        return next(
+            event
+            for event in reversed(self.events["publish_invoked"])
+            if event.get("exact_hash") == self.run.weights_hashes[self.run.version]
+            and not event["is_replay"]
+        )
+
+    def plant_accepted_wrong_replay(self):
+        if self.history.events["abandonment"]:
+            raise StopIteration
+        event = next(e for e in reversed(self.events["publish_returned"]) if not e["is_replay"])
+        return "P3d", *self.replace_event(event, is_wrong_model=True)
+
+    def plant_skipped_step_in_inexact_lineage(self):
+        step = self.find_inexact_step()
+        return "P3d", *self.replace_event(step, noisy_parent_hash=step["noisy_hash"])
+
+    def plant_forked_inexact_lineage(self):
+        """The last step starts from bits that were neither published nor replayed."""
+        step, steps = self.find_inexact_step(), self.events["publish_invoked"]
+        parent = next(e for e in steps if e["noisy_hash"] == step["noisy_parent_hash"])
+        fork = parent | {"noisy_hash": "00", "is_replay": False}
+        return "P3b", [step], [step | {"noisy_parent_hash": "00"}, fork]
+
+    def plant_lost_sample_of_shipped_worker(self):
+        sample_id = next(key for key in self.sealed_ids if "is_shipped" in self.run.reveals[key])
+        return "P1a", *self.add_read(None, sample_id)
+
     def plant_second_commitment(self):
         fields = {"sample_id": self.sample_id, "variant": 2}
         return "P2a", [], [self.create_event("acknowledged", self.end_time, **fields)]
@@ -305,6 +334,14 @@ class MutationBuilder:
 
     def plant_one_vote_without_claim(self):
         return "vote_quorum", *self.replace_event(self.reveal, claim=None)
+
+    def plant_one_vote_of_excluded_host(self):
+        [vote] = self.run.votes[self.sample_id, False]
+        returned_at = self.run.returned_votes[self.sample_id, False][-1].time
+        fields = {"cell": 99, "excluded_hosts": [vote.host], "moving_accounts": []}
+        added = [self.create_event("status", t, **fields) for t in (vote.time - 1, returned_at + 1)]
+        clears = [each for each in self.history.events["command"] if each["action"] == "clear"]
+        return "vote_quorum", clears, added
 
     def plant_one_vote_against_mismatch(self):
         verdicts = [[self.sample_id, False, "suspected", 0.0]]
@@ -656,7 +693,8 @@ class MutationBuilder:
         return "P1a", [], [self.create_event("new_run", self.end_time, **fields)]
 
     def plant_readmission_after_abandonment(self):
-        name, lost_at = "banned in the lost cell", self.end_time + 100
+        """The cell is lost half a second after it has shown the ban."""
+        name, lost_at = "banned in the lost cell", self.end_time + 1.5
         fields = {"name": name, "account": name}
         added = [
             self.create_event("worker", self.end_time, name=name, public_key=name),

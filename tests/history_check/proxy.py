@@ -1,4 +1,7 @@
-"""TCP proxies that delay traffic and record ledger commands. They never alter or reorder bytes."""
+"""TCP proxies that delay traffic and record ledger commands. They never alter or reorder bytes.
+
+With TLS, a proxy whose link has `tls_contexts` decrypts it, and any other passes it through.
+"""
 
 import asyncio
 import struct
@@ -144,7 +147,10 @@ class ProxyEndpoint(asyncio.Protocol):
     async def connect_upstream(self):
         try:
             _, self.peer = await asyncio.get_running_loop().create_connection(
-                lambda: ProxyEndpoint(self.link, self), HOST, self.link.target_port
+                lambda: ProxyEndpoint(self.link, self),
+                HOST,
+                self.link.target_port,
+                ssl=self.link.tls_contexts[1],
             )
         except OSError:
             self.transport.abort()
@@ -281,6 +287,8 @@ class Link:
         self.failing_votes = failing_votes
         self.block_count, self.delay_rules, self.endpoints = 0, [], set()
         self.shaper = None
+        # For the accepted connection and the one to the server.
+        self.tls_contexts = None, None
 
     def create_copy(self):
         """Return a link to the same server, without connections or faults."""

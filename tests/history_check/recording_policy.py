@@ -13,12 +13,13 @@ from blake3 import blake3
 
 from rollex import Agreement, Comparison, Score
 from rollex.environments.synthetic import SyntheticEnvironment
-from rollex.policies.synthetic import SyntheticPolicy
+from rollex.policies.synthetic import SyntheticDecoder, SyntheticPolicy
 
 # A generation whose first token has this ID is doubtful instead of a mismatch.
 DOUBTFUL_TOKEN_ID = 7
 # The `max_tokens` of the samples that a verifier generates for its self-test.
 PROBE_TOKEN_COUNT = 16
+IS_WORKER = os.environ.get("PROCESS_NAME", "").startswith("worker")
 
 
 def append_event(kind, **fields):
@@ -69,11 +70,22 @@ class RecordingReplay:
         return record_comparison(weights, self.request, self.generation, comparison)
 
 
+class SlowDecoder(SyntheticDecoder):
+    def decode_step(self):
+        time.sleep(0.1)
+        return super().decode_step()
+
+
 class RecordingPolicy(SyntheticPolicy):
+    batch_size = 8 if IS_WORKER else SyntheticPolicy.batch_size
+
     def __init__(self, median_tokens=32, audit_duration_s=0.0, long_audit_s=0.0):
         """An audit takes `long_audit_s` longer if the file long-audit-SEED exists."""
         super().__init__(median_tokens)
         self.audit_duration_s, self.long_audit_s = audit_duration_s, long_audit_s
+
+    def create_decoder(self):
+        return SlowDecoder(self) if IS_WORKER else super().create_decoder()
 
     def delay_audit(self, requests):
         if requests[0].sampling.max_tokens == PROBE_TOKEN_COUNT:

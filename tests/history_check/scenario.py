@@ -29,6 +29,7 @@ from cluster import (
     wait_until,
 )
 from worker import SAMPLE_IDS_PER_CELL, TOKEN_COUNT, WORKER_IDS_PER_CELL, Worker
+from worker_frames import FrameConverter
 
 from rollex import RollexError
 from rollex.admin.listing import list_all
@@ -47,6 +48,7 @@ from rollex.protocol.queries import (
 )
 
 OPERATOR, SHIPPED_WORKER = "operator-0-0", "worker-0-0"
+WORKER_DIRECTORY = "data/worker"
 READ_SIZE = 2048
 DEFAULT_RUN_SETTINGS = {
     "policy": {"name": "recording", "options": {"audit_duration_s": 0.02}},
@@ -72,7 +74,8 @@ DEFAULT_TRAINER_OPTIONS = {
     "is_checkpoint_external": False,
     # If set, checkpoints are deferred, and each takes up to this long.
     "max_checkpoint_duration_s": None,
-    # If True, every second trainer computes other bits. It needs `allow_inexact_replay`.
+    # If True, each step adds a random rounding error, which later steps inherit, and some trainers
+    # replay their steps into another model. It needs `allow_inexact_replay`.
     "is_inexact": False,
     "stream_options": {"seal_size": 300},
     "min_step_s": 1.0,
@@ -206,14 +209,19 @@ class Scenario:
     async def run_shipped_worker(self):
         """Kill and restart it at random times, with the same data directory."""
         command = [self.cluster.python_path, HARNESS_DIRECTORY / "shipped_worker.py", "worker"]
-        command += ["--invite", self.invite, "--data-dir", "data/worker", "--cores", 1]
+        command += ["--invite", self.invite, "--data-dir", WORKER_DIRECTORY, "--cores", 1]
         command += ["--dedicated", "--no-peers", "--no-serve-weights"]
+        converter = FrameConverter(self.directory, SHIPPED_WORKER, self.record_event)
         while True:
             self.cluster.spawn_process(SHIPPED_WORKER, command)
+            kill_at = time.monotonic() + random.uniform(10, 50)
             try:
-                await asyncio.sleep(random.uniform(10, 50))
+                while time.monotonic() < kill_at and SHIPPED_WORKER in self.cluster.processes:
+                    await asyncio.sleep(0.05)
+                    converter.convert_new_frames()
             finally:
                 await self.cluster.kill_processes(SHIPPED_WORKER)
+                converter.convert_new_frames()
 
     async def import_accounts(self, reputations):
         """Return the invite code of each account in `reputations`."""
@@ -341,6 +349,7 @@ class Scenario:
                         counts=status.sample_counts,
                         backlogs=[status.rescore_backlog, status.audit_backlog],
                         wait_reasons=wait_reasons,
+                        excluded_hosts=[each.host for each in status.voters if each.is_excluded],
                         moving_accounts=await self.cells[cell_index].ledger.query(ListMoves()),
                     )
                     run_id = await self.read_run_id(cell_index)

@@ -1,17 +1,41 @@
-"""Runs `rollex worker`, and records each version that it accepts as the latest or installs.
+"""Runs `rollex worker`, and logs its WebSocket frames and the versions that it accepts or installs.
 
-It demands no lease, since the checker knows only the samples of worker.py.
+worker_frames.py converts the frames to events.
 """
 
 import os
+import secrets
 import sys
+import time
+from pathlib import Path
 from unittest import mock
 
+from aiohttp import ClientWebSocketResponse, WSMsgType
 from recording_policy import append_event
+from worker_frames import FRAME_FILE_NAME
 
 from rollex.cli.main import main
-from rollex.protocol.messages import Demand
 from rollex.worker.status import StatusTracker
+
+send_bytes, receive = ClientWebSocketResponse.send_bytes, ClientWebSocketResponse.receive
+
+
+def log_frame(socket, frame):
+    connection_id = vars(socket).setdefault("recorded_id", secrets.token_hex(8))
+    with Path(FRAME_FILE_NAME).open("ab", buffering=0) as frame_file:
+        frame_file.write(f"{time.monotonic()} {connection_id} {frame.hex()}\n".encode())
+
+
+async def send_logged_bytes(socket, frame):
+    log_frame(socket, frame)
+    await send_bytes(socket, frame)
+
+
+async def receive_logged_message(socket, *arguments):
+    message = await receive(socket, *arguments)
+    if message.type is WSMsgType.BINARY:
+        log_frame(socket, message.data)
+    return message
 
 
 def record_version(tracker, stage, source):
@@ -36,6 +60,10 @@ if __name__ == "__main__":
             on_manifest=lambda tracker, manifest: record_version(tracker, "accepted", manifest),
             on_weights_installed=lambda tracker, each: record_version(tracker, "installed", each),
         ),
-        mock.patch("rollex.worker.demand.Demand", lambda v, _, *rest: Demand(v, 0, *rest)),
+        mock.patch.multiple(
+            ClientWebSocketResponse, send_bytes=send_logged_bytes, receive=receive_logged_message
+        ),
+        # A sample then takes four steps of `SlowDecoder`, and may span versions.
+        mock.patch("rollex.policies.synthetic.TOKENS_PER_STEP", 8),
     ):
         sys.exit(main())

@@ -18,7 +18,7 @@ from functools import partial
 from pathlib import Path
 
 from blake3 import blake3
-from checker import compute_weights_hash, encode_weights, extend_chain
+from checker import WRONG_MODEL_NOISE, compute_weights_hash, encode_weights, extend_chain
 from msgspec.structs import astuple
 
 from rollex import ExternalCheckpoint, Rank, RefusedError, TrainerState, connect_learner
@@ -26,8 +26,8 @@ from rollex import ExternalCheckpoint, Rank, RefusedError, TrainerState, connect
 options = json.loads(sys.argv[1])
 token = secrets.randbits(63)
 event_descriptor = os.open(f"{options['name']}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-# The last byte of this process's weights differs by this. No later step depends on it.
-noise = random.randrange(2) if options["is_inexact"] else 0
+# Such a trainer's replay differs by far more than rounding, so the client must stop it.
+has_wrong_replay = options["is_inexact"] and random.random() < 0.25
 fault_path = Path(f"{options['name']}.fault")
 
 
@@ -49,8 +49,15 @@ def enter_phase(phase, max_delay_s=0.0):
                 os.kill(*arguments)
 
 
+def advance_noise(noise, is_replay):
+    """Return the rounding error of the next version, which depends on that of every earlier one."""
+    if has_wrong_replay and is_replay:
+        return WRONG_MODEL_NOISE
+    return noise ^ random.getrandbits(32) if options["is_inexact"] else 0
+
+
 def write_checkpoint(chain, noise):
-    checkpoint = f"{chain}{noise}".encode()
+    checkpoint = f"{chain}{noise:09x}".encode()
     checkpoint += blake3(checkpoint).digest(options["checkpoint_bytes"])
     if not options["is_checkpoint_external"]:
         return checkpoint
@@ -61,16 +68,16 @@ def write_checkpoint(chain, noise):
     return ExternalCheckpoint(str(path), blake3(checkpoint).digest())
 
 
-def write_deferred_checkpoint(chain):
+def write_deferred_checkpoint(chain, noise):
     time.sleep(random.uniform(0, options["max_checkpoint_duration_s"]))
     enter_phase("during_checkpoint", max_delay_s=0.06)
     return write_checkpoint(chain, noise)
 
 
-def build_state(version, chain, is_checkpoint_due):
+def build_state(version, chain, noise, is_checkpoint_due):
     checkpoint = None
     if is_checkpoint_due or version % options["checkpoint_interval"] == 0:
-        checkpoint = partial(write_deferred_checkpoint, chain)
+        checkpoint = partial(write_deferred_checkpoint, chain, noise)
         if not options["max_checkpoint_duration_s"]:
             checkpoint = write_checkpoint(chain, noise)
     return TrainerState(encode_weights(chain, noise), checkpoint)
@@ -86,7 +93,7 @@ def load_checkpoint(checkpoint):
     """Return (chain, noise)."""
     if isinstance(checkpoint, ExternalCheckpoint):
         checkpoint = Path(checkpoint.uri).read_bytes()
-    return bytes(checkpoint[:64]).decode(), int(bytes(checkpoint[64:65]))
+    return bytes(checkpoint[:64]).decode(), int(bytes(checkpoint[64:73]), 16)
 
 
 def describe_sample(sample, statistics):
@@ -137,7 +144,7 @@ async def run_training(clients):
     resume, *_ = await asyncio.gather(
         *(clients[index].open_session(create_initial_state, r) for index, r in enumerate(ranks))
     )
-    chain, checkpoint_noise = load_checkpoint(resume.checkpoint)
+    chain, noise = load_checkpoint(resume.checkpoint)
     record_event(
         "session",
         invoked_at=invoked_at,
@@ -146,7 +153,7 @@ async def run_training(clients):
         latest_version=resume.latest_version,
         max_lag_start_step=resume.max_lag_start_step,
         chain=chain,
-        weights_hash=compute_weights_hash(chain, checkpoint_noise),
+        weights_hash=compute_weights_hash(chain, noise),
     )
     deferred_version = 0
     while not Path("stop-trainer").exists() or client.step <= resume.latest_version:
@@ -154,9 +161,11 @@ async def run_training(clients):
         results = await asyncio.gather(*map(collect_batches, clients, range(len(clients))))
         batches = sorted((batch for result in results for batch in result), key=lambda b: b[:2])
         samples = [sample for batch in batches for sample in batch[2]]
+        parent_hash = compute_weights_hash(chain, noise)
         parent_chain, chain = chain, extend_chain(chain, samples)
+        noise = advance_noise(noise, client.is_replaying)
         await asyncio.sleep(step_ends_at - time.monotonic())
-        state = build_state(client.step + 1, chain, await client.is_checkpoint_due())
+        state = build_state(client.step + 1, chain, noise, await client.is_checkpoint_due())
         fields = {
             "version": client.step + 1,
             "chain": chain,
@@ -171,6 +180,8 @@ async def run_training(clients):
         hashes = {}
         if options["is_inexact"]:
             hashes["noisy_hash"] = compute_weights_hash(chain, noise)
+            hashes["noisy_parent_hash"] = parent_hash
+            fields["is_wrong_model"] = noise == WRONG_MODEL_NOISE
             hashes["exact_hash"] = compute_weights_hash(chain)
         record_event("publish_invoked", parent_chain=parent_chain, **fields, **hashes)
         enter_phase("during_publish", max_delay_s=0.06)
@@ -178,6 +189,9 @@ async def run_training(clients):
         if hashes and not fields["is_replay"]:
             fields["weights_hash"] = hashes["noisy_hash"]
         record_event("publish_returned", **fields)
+        if noise == WRONG_MODEL_NOISE and not client.is_replaying:
+            # The checker reports this, and the lineage stays usable for its other predicates.
+            return
         enter_phase("after_publish")
 
 

@@ -2,10 +2,13 @@
 
 import math
 from collections import Counter, defaultdict
+from itertools import pairwise
 from typing import NamedTuple
 
 # Two hosts decide a disputed check, and a host abstains with its third error.
 QUORUM, MAX_ERROR_COUNT = 2, 3
+# A `verifier clear` that has failed may take effect this long after its exit.
+LATE_CLEAR_S = 30
 
 
 class Vote(NamedTuple):
@@ -22,6 +25,32 @@ def index_votes(reports):
         for sample_id, is_audit, outcome, reward, *_ in event["verdicts"]:
             votes[sample_id, is_audit].append(Vote(event["time"], event["host"], outcome, reward))
     return votes
+
+
+def index_exclusions(history):
+    """By host, the intervals between reads of its exclusion in which nothing can have ended it."""
+    changes = history.events["restore"] + history.events["new_run"]
+    changes += [each for each in history.events["command"] if each["action"] == "clear"]
+    ends = [(e["invoked_at"], e["time"] + LATE_CLEAR_S * bool(e.get("code"))) for e in changes]
+    exclusions, statuses = defaultdict(list), history.events["status"]
+    for cell_index in {status["cell"] for status in statuses}:
+        for first, second in pairwise(each for each in statuses if each["cell"] == cell_index):
+            if any(start < second["time"] and first["invoked_at"] < end for start, end in ends):
+                continue
+            for host in {*first.get("excluded_hosts", ())} & {*second.get("excluded_hosts", ())}:
+                intervals = exclusions[host]
+                is_continued = intervals and intervals[-1][1] == first["invoked_at"]
+                start = intervals.pop()[0] if is_continued else first["time"]
+                intervals.append((start, second["invoked_at"]))
+    return exclusions
+
+
+def is_excluded(run, key, vote):
+    """Whether the host of `vote` on the check `key` was excluded throughout its report."""
+    returned = run.returned_votes.get(key, ())
+    times = (each.time for each in returned if each.host == vote.host and each.time > vote.time)
+    returned_at, intervals = max(times, default=math.inf), run.history.exclusions.get(vote.host, ())
+    return any(start < vote.time and returned_at < end for start, end in intervals)
 
 
 def has_quorum(votes):
@@ -46,13 +75,15 @@ def is_confirming(vote, reveal, is_audit):
 
 
 def may_be_first(run, reveal, is_audit, vote):
-    """Whether `vote` confirms the claim, and no vote against it had returned before.
-
-    The pass of an excluded host does not dispute a claim, and the history does not show exclusions.
-    """
-    return is_confirming(vote, reveal, is_audit) and not any(
-        each.time < vote.time and each.outcome in ("suspected", "fail")
-        for each in run.returned_votes.get((reveal["sample_id"], is_audit), ())
+    """Whether `vote` confirms the claim, with its host not excluded and no earlier failure."""
+    key = reveal["sample_id"], is_audit
+    return (
+        is_confirming(vote, reveal, is_audit)
+        and not is_excluded(run, key, vote)
+        and not any(
+            each.time < vote.time and each.outcome in ("suspected", "fail")
+            for each in run.returned_votes.get(key, ())
+        )
     )
 
 
@@ -90,6 +121,9 @@ def check_votes(run):
                 votes = run.votes.get((sample_id, is_audit))
                 run.report_violation("vote_quorum", f"{reveal} is sealed with {reward} on {votes}")
     for (sample_id, is_audit), votes in run.votes.items():
+        if run.history.exclusions:
+            key = sample_id, is_audit
+            run.counts["first_votes_of_excluded_hosts"] += is_excluded(run, key, votes[0])
         if reveal := not is_audit and run.reveals.get(sample_id):
             results = (vote for vote in votes if vote.outcome != "error")
             run.counts["wrong_score_votes"] += sum(v.reward != reveal["reward"] for v in results)

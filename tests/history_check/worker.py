@@ -4,6 +4,7 @@ import asyncio
 import base64
 import os
 import random
+import ssl
 import struct
 import time
 from functools import partial
@@ -115,7 +116,8 @@ class Worker:
     def __init__(self, record_event, http_session, invite, name, slot_count, **options):
         self.record_event, self.http_session = record_event, http_session
         encoded = invite.removeprefix("rollex1-")
-        self.invite_urls, key, self.token, _ = decode(base64.urlsafe_b64decode(encoded + "=="))
+        self.invite_urls, key, self.token, ca = decode(base64.urlsafe_b64decode(encoded + "=="))
+        self.tls_context = ssl.create_default_context(cadata=ca) if ca else True
         self.urls, self.operator_key = self.invite_urls, VerifyKey(key)
         self.name, self.slot_count = name, slot_count
         self.forgery_kind = options.get("forgery_kind")
@@ -168,6 +170,7 @@ class Worker:
                     self.socket = await self.http_session.ws_connect(
                         f"{self.url}/v3/session",
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.2),
+                        ssl=self.tls_context,
                     )
                 try:
                     async with asyncio.timeout(5):
