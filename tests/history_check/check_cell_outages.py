@@ -6,7 +6,7 @@ import time
 
 from checker import check_history, load_history
 from cluster import wait_until
-from mutations import MutationBuilder
+from mutations import MutationBuilder, remove_repeated_rescores
 from reproduction import run_reproduction
 
 
@@ -37,7 +37,7 @@ async def check_scenario(scenario, _is_control):
         await scenario.wait_for_versions(15)
     await scenario.finish_run()
     scenario.event_file.flush()
-    events = load_history(scenario.directory)
+    events = remove_repeated_rescores(load_history(scenario.directory))
     builder = MutationBuilder(events)
     plants = [builder.plant_lost_trust]
     missed = [p.__name__ for p in plants if "lost_trust" not in check_history(events + p()[2])[0]]

@@ -94,6 +94,8 @@ RUN_CHANGES = *RESTORES, *NEW_RUNS, "add_cell", "abandon_cell"
 MAX_REPLICATION_DELAY_S = 10
 # A checkpoint this many versions old precedes both snapshots of the weights that the ledger keeps.
 OLD_CHECKPOINT_AGE = 34
+# Every history has these. Without one, the predicates that read it would hold vacuously.
+PROXY_EVENT_KINDS = {"audits_assigned", "report_invoked", "report_returned", "session_run"}
 
 
 def parse_arguments():
@@ -286,8 +288,11 @@ def run_check(arguments, directory):
     for predicate, details in violations.items():
         for detail in details[:3]:
             print(f"VIOLATION {predicate}: {detail[:2500]}")
+    if missing_kinds := PROXY_EVENT_KINDS - {event["kind"] for event in events}:
+        print(f"the history has no {sorted(missing_kinds)}; update proxy.py to the ledger's frames")
+        return 2
     if arguments.plant_violations:
-        results = list_mutation_results(events, violations)
+        results = list_mutation_results(events)
         print(f"planted violations: {json.dumps(results)}")
         if "missed" in results.values():
             return 2

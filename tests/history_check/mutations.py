@@ -1,6 +1,7 @@
 """Plants one violation at a time in a recorded history, and requires the checker to report it."""
 
 import math
+from collections import defaultdict
 
 from baselines import compute_baseline, count_group_rewards
 from checker import (
@@ -718,9 +719,33 @@ class MutationBuilder:
         return "O21", *self.replace_event(event, backup=backup)
 
 
-def list_mutation_results(events, baseline_violations):
+def remove_repeated_rescores(events):
+    """Keep one host's votes on a rescore that all have passed alike, as in a busy cell."""
+    votes = defaultdict(list)
+    for event in (each for each in events if each["kind"] == "report_invoked"):
+        for sample_id, is_audit, outcome, reward, *_ in event["verdicts"]:
+            votes[event["run_id"], sample_id, is_audit].append((event["host"], outcome, reward))
+    claims = {(e["run_id"], e["sample_id"]): e["claim"] for e in events if e["kind"] == "reveal"}
+
+    def is_repeat(event, sample_id, is_audit, *_):
+        others = votes[event["run_id"], sample_id, is_audit]
+        expected = {("pass", claims.get((event["run_id"], sample_id)))}
+        return (
+            not is_audit and {v[1:] for v in others} == expected and others[0][0] != event["host"]
+        )
+
+    return [
+        event | {"verdicts": [each for each in event["verdicts"] if not is_repeat(event, *each)]}
+        if event["kind"] in ("report_invoked", "report_returned")
+        else event
+        for event in events
+    ]
+
+
+def list_mutation_results(events):
     """Return "detected", "missed" or "not applicable" for each planted violation."""
-    builder, results = MutationBuilder(events), {}
+    events = remove_repeated_rescores(events)
+    builder, results, (baseline_violations, _) = MutationBuilder(events), {}, check_history(events)
     for name in (name for name in vars(MutationBuilder) if name.startswith("plant_")):
         try:
             predicate, removed, added = getattr(builder, name)()

@@ -14,6 +14,8 @@ from msgspec.msgpack import decode, encode
 HOST = "127.0.0.1"
 FRAME_HEADER = struct.Struct("<IBBQ")
 REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
+# By the first byte of a reply that has a result. With 5, a commit point precedes the result.
+RESULT_OFFSETS = {0: 1, 5: 33}
 RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
 RECORDED_COMMANDS |= {"CommitBatch", "ReportCell", "ReportUnreachableCell"}
 QUORUM, VOTE_LIFETIME_S = 2, 5
@@ -53,8 +55,8 @@ class CommandRecorder:
                 self.record_request(request_id, body)
             elif not is_from_client and kind in (REPLY_KIND, REFUSAL_KIND):
                 pending = self.pending_commands.pop(request_id, None)
-                if pending and kind == REPLY_KIND and body[:1] == b"\0":
-                    self.record_reply(*pending, decode(body[1:]))
+                if pending and kind == REPLY_KIND and body[0] in RESULT_OFFSETS:
+                    self.record_reply(*pending, decode(body[RESULT_OFFSETS[body[0]] :]))
 
     def record_request(self, request_id, body):
         # With this flag, a term and a deadline follow the header.
