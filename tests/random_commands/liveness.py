@@ -6,10 +6,12 @@ import random
 from msgspec.structs import replace
 
 from rollex.protocol import commands as c
+from rollex.protocol.blobs import Upload
 from rollex.protocol.task_changes import TaskChange
 from tests.random_commands.history import History
 from tests.random_commands.replicas import ReplicaPair
 from tests.random_commands.sound_actors import SoundActors, submit_command
+from tests.support.exchange import hash_text
 
 STEP_COUNT = 6
 # `max_lag`, `disk_limit_mb` and the number of cells. Consecutive seeds take each in turn.
@@ -56,13 +58,21 @@ def check_liveness(seed, action_count):
     actors = SoundActors(history, history.create_final_settings())
     training_ms = history.rng.choice([0, 3000])
     _undo_operator_stops(history)
-    for _ in range(STEP_COUNT):
-        actors.train_step(training_ms)
-    # That fleet vanishes with its leases, and the limits that followed it remain.
-    actors.workers = actors.enroll_workers(actors.workers[0].cell_index)
-    for _ in range(STEP_COUNT):
-        actors.train_step(training_ms)
+    first, second = actors.workers, actors.enroll_workers(actors.workers[0].cell_index)
+    # The first fleet at last vanishes with its leases, and the limits that followed both remain.
+    for workers in (first, first + second, second):
+        actors.workers = workers
+        if workers is second and history.disk_limit_mb and history.draw_bool(0.5):
+            _fill_disk(history, actors.settings.retention.disk_limit_mb)
+        for _ in range(STEP_COUNT):
+            actors.train_step(training_ms)
     history.reload_followers()
+
+
+def _fill_disk(history, size_mb):
+    """As an upload does that is never finished."""
+    upload = Upload([(hash_text("unfinished"), int(size_mb * 1e6))], history.create_receipts(0))
+    submit_command(history, 0, c.StageUploads(next(history.identifiers), [upload]))
 
 
 def _undo_operator_stops(history):

@@ -131,7 +131,7 @@ class VoterStatus(Struct):
     unconfirmed_count: int = 0
     # By `is_audit`, whether it votes on that kind of check.
     pools: tuple[bool, bool] = (True, True)
-    # It is online, but has held checks of one kind for a minute with no progress.
+    # It is online, but has held checks of one kind for a minute with no progress, or keeps exiting.
     is_stalled: bool = False
 
 

@@ -12,10 +12,10 @@ from rollex.admin.voters import (
 )
 from rollex.dashboard.metrics import ClusterCollector
 from rollex.ledger.client.replica_protocol import NodeStatus
-from rollex.protocol.commands import Certainty, Outcome
+from rollex.protocol.commands import Certainty, Outcome, ReportVerdicts
 from rollex.protocol.queries import GetStatus, VoterStatus
 from tests.support.exchange import Harness
-from tests.support.voters import Scenario
+from tests.support.voters import Scenario, get_verifier_id
 from tests.unit.admin.test_stalls import create_node_status
 
 SOUND = VoterStatus(0, "a", False, True, False, 0, 0)
@@ -105,3 +105,16 @@ def test_standbys_that_poll_and_make_no_progress_are_reported():
     for host in "bc":
         scenario.poll_checks(host, renewed_audit_ids=[scenario.sample.sample_id])
     assert not list_voter_problems(scenario.status)
+
+
+def test_host_that_exits_at_each_audit_is_reported_while_it_is_online():
+    scenario = Scenario(True, "ab", standby_hosts="b")
+    scenario.cast_vote("a", Outcome.FAIL)
+    for name in ("b", "b1", "b2"):
+        assert scenario.take_samples(name) and not list_voter_problems(scenario.status)
+        scenario.apply(ReportVerdicts("b", get_verifier_id(name), [], is_exiting=True))
+    assert scenario.take_samples("b3")
+    [problem] = list_voter_problems(scenario.status)
+    assert "stalled (b)" in problem
+    scenario.cast_vote("b3", Outcome.FAIL)
+    assert scenario.state.bans and "stalled" not in describe_voters(scenario.status)

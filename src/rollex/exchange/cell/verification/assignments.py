@@ -71,14 +71,19 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
 
 def count_blocked_checks(state: CellState) -> int:
     """For the operator, a stalled host is like an offline one. No sample waits for a repeat."""
-    return sum(
-        len(queue)
-        for is_audit in (False, True)
-        for key, queue in iterate_blocked_queues(
-            state, is_audit, list_working_hosts(state, is_audit)
+    verification, count = state.verification, 0
+    for is_audit in (False, True):
+        hosts, checks = list_working_hosts(state, is_audit), verification.get_checks(is_audit)
+        for key, queue in iterate_blocked_queues(state, is_audit, hosts):
+            count += len(queue) if key.kind is not AuditKind.REPEAT or key.is_disputed else 0
+        # A verifier that keeps exiting takes them from their queues at each start.
+        count += sum(
+            sample_id in checks and checks[sample_id].is_suspected
+            for verifier in verification.list_verifiers(is_audit)
+            if verifier.host not in hosts
+            for sample_id in verifier.assignments[is_audit].renewed_at_ms
         )
-        if key.kind is not AuditKind.REPEAT or key.is_disputed
-    )
+    return count
 
 
 def iterate_blocked_queues(

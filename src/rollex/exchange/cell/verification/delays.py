@@ -33,6 +33,7 @@ _LATENCY_SMOOTHING = 1 / 16
 _CHECKS_PER_SCAN_INTERVAL_MS = 16
 _MAX_SCAN_INTERVAL_MS = 1_000
 _STALL_TIMEOUT_MS = 60_000
+_STALL_EXIT_COUNT = 3
 # How long `rollex run new` waits for one running check.
 _MIN_DRAIN_TIMEOUT_MS = 600_000
 _DRAIN_TO_LATENCY_RATIO = 160
@@ -84,13 +85,16 @@ def are_audits_stalled(state: CellState) -> bool:
 
 
 def list_working_hosts(state: CellState, is_audit: bool) -> set[str]:
-    """Return the online hosts, without those whose verifiers all hold checks with no progress."""
-    cutoff_ms = state.check_time_ms - _STALL_TIMEOUT_MS
+    """Return the online hosts, without those whose verifiers all hang or keep exiting."""
+    cutoff_ms, voters = state.check_time_ms - _STALL_TIMEOUT_MS, state.verification.voters
     return {
         verifier.host
         for verifier in state.verification.list_verifiers(is_audit)
-        if not (assignments := verifier.assignments[is_audit]).assigned_at_ms
-        or assignments.last_progress_ms >= cutoff_ms
+        if voters[verifier.host].exit_counts[is_audit] < _STALL_EXIT_COUNT
+        and (
+            not (assignments := verifier.assignments[is_audit]).assigned_at_ms
+            or assignments.last_progress_ms >= cutoff_ms
+        )
     }
 
 

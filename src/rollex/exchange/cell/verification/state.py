@@ -112,6 +112,8 @@ class Voter(Struct):
     unconfirmed_count: int = 0
     # By `is_audit`, the kinds that it has named. None until it polls.
     pools: tuple[bool, bool] | None = None
+    # By `is_audit`, how many of its verifiers have ended with such checks since its last result.
+    exit_counts: list[int] = field(default_factory=lambda: [0, 0])
 
     def can_vote(self, is_audit: bool) -> bool:
         return self.pools is None or self.pools[is_audit]

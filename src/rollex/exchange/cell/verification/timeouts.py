@@ -57,6 +57,8 @@ def remove_verifier(state: CellState, verifier_id: int, *, has_crashed: bool) ->
         del sequences[next(iter(sequences))]
     for is_audit in (False, True):
         checks = verification.get_checks(is_audit)
+        if verifier.assignments[is_audit].assigned_at_ms and verifier.host in verification.voters:
+            verification.voters[verifier.host].exit_counts[is_audit] += 1
         for sample_id in verifier.assignments[is_audit].assigned_at_ms:
             if (check := checks.get(sample_id)) is None:
                 continue

@@ -73,6 +73,9 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     if not (voter.can_vote(False) and voter.can_vote(True)):
         # The quorum of the other kind does not count this host, so its one vote could decide.
         verdicts = [verdict for verdict in verdicts if voter.can_vote(verdict.is_audit)]
+    for verdict in verdicts if any(voter.exit_counts) else ():
+        if verdict.outcome is not _ERROR:
+            voter.exit_counts[verdict.is_audit] = 0
     if verification.suspicions:
         _renew_votes(state, host, own_assignments, verdicts)
     # Only a first result counts, so the order matters only within a kind.
