@@ -13,7 +13,7 @@
 **Fix.**
 
 1. The root records the values that each step since the checkpoint has set. A new call in the first replayed step takes effect in the open step, except for those values ([bug 353](bug-353-replay-undoes-schedule.md)).
-   A call whose values were dropped leaves no key. Steps from before the upgrade have no record, so an edit there takes effect at the first launch that replays none of them.
+   A call whose values were dropped leaves no key. For steps from before the upgrade, see [bug 466](bug-466-startup-edit-at-upgrade.md).
 2. A startup key is marked once a later step makes an unnamed call of its scope. Its repeat is then refused, if it would change a value.
 3. No key is evicted; the 250,001st is refused.
 
@@ -31,6 +31,7 @@ earlier behaviour; they now run with named later calls, where nothing may be ref
 **Still open.** The first return to startup weights is ignored, with a warning, if it falls in a launch's first step and the calls between had other problems.
 No rule on the calls can fix it. One trainer sets priors at startup and turns solved problems off; another resets them every 100 steps. If both restart at step 100, their calls are the same, and the first needs the call ignored while the second needs it applied.
 Only a refusal is safe for both, and it would stop every restart of the first, which is the documented curriculum. Refusing only a call that had no effect at its first use would cover a reset to weight 1, but would stop a trainer whose priors are all 1.
+Two further signals were examined, and neither decides. The call's site is the same at its first use and at the restart in both trainers. A predecessor that trained in that step without making the call proves a repeat, but that is the case that already works; one that stopped just after its checkpoint proves nothing.
 [Bug 412](bug-412-reverted-startup-edit-dropped.md) is a further case of 1.
 
 **Tests.** tests/integration/learner/test_startup_calls.py, and `test_key_tables_are_bounded_and_forget_no_key`.

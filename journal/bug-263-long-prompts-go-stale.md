@@ -10,6 +10,8 @@
 
 `huggingface` follows the same rule, with the time of a whole decoding step as the fixed time. One of its steps starts no further prompt after 1,024 tokens: a step over all 12 could outlast every lease, and then reported nothing.
 
+With prompts of 2,000 tokens and completions of 16, one `huggingface` core had time for 72 samples. It now delivered 54 and lost only its first 12, against 12 and 54 before. With completions of 200 it delivered 34 of 48 and lost 29, since decoding then dominates. One run each, on a busy machine.
+
 **Cost.** At most an eighth of the throughput. The first batch is taken before any measurement, and can still age out.
 
 **Tests.** `test_long_prompts_lower_the_batch` in tests/unit/policies/int8/test_policy.py and in tests/unit/policies/test_huggingface.py; `test_step_starts_only_some_of_many_prompts`.

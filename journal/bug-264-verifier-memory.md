@@ -13,6 +13,6 @@
 
 **Cost.** A new version takes a copy of the weights instead of a patch. With `max_memory_mb`, an audit of another version first applies deltas.
 
-**Architectures that cannot be padded.** Only one pass over the whole sample, and single tokens, are known to give the worker's logits, so passes over parts were rejected. The layers still run once. A hook keeps the output layer's input, and substitutes 256 steps of it at a time in a pass over one token, so a model's own scale or cap of the logits still applies. That costs one such pass for each further part.
+**Architectures that cannot be padded.** Only one pass over the whole sample, and single tokens, are known to give the worker's logits, so passes over parts were rejected. The layers still run once. A hook keeps the output layer's input, and substitutes 256 steps of it at a time in a pass over one token, so a model's own scale or cap of the logits still applies. That costs one such pass for each further part. The audit of 4,000 tokens of a small OLMo 2 with Qwen's vocabulary now takes 753 MB instead of 2,873.
 
 **Tests.** `test_verifier_holds_a_bounded_size_of_payloads`, `test_long_sample_is_compared_in_parts`, `test_audit_without_padding_takes_one_pass_for_each_part`, `test_full_cache_keeps_the_newest_versions` and `test_memory_limit_leaves_one_copy_of_the_weights`.

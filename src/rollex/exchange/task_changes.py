@@ -17,6 +17,7 @@ from rollex.exchange.root.idempotency import (
     is_repeated_call,
     is_replayed_call,
     is_startup_call,
+    is_weight_history_known,
     list_later_values,
     open_step_values,
     record_call,
@@ -70,7 +71,9 @@ def change_task(state: State, command: ChangeTask) -> CallResult:
     effective_change = TaskChange(change.from_version, **restated) if restated else change
     new_values = _omit_later_settings(root, effective_change, key)
     is_overridden = not new_values and new_values != change.get_values()
-    if not (is_replayed := is_replayed_call(root, key) or is_overridden):
+    # A step may have overwritten a change for an earlier version, which leaves no trace.
+    is_history_known = isinstance(key, DefaultKey) and change.from_version >= key.step
+    if not (is_replayed := is_replayed_call(root, key, is_history_known) or is_overridden):
         change, key = _move_to_open_step(root, change, key)
         change = TaskChange(change.from_version, **new_values)
     changes = _merge_changes(root, (change, *schedule) if is_replayed else (*schedule, change))
@@ -146,10 +149,10 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:
     )
     _check_drawable(state, tasks, changes)
     _check_drawable(state, tasks, changes, command.later_changes)
+    is_replayed = _is_replayed_weight_call(root, command) or not weights
     store_problem_weights(root, weights)
     update_host_cell(state)
     if isinstance(key, DefaultKey) and key.is_replayed:
-        is_replayed = is_replayed_call(root, key) or not weights
         key = None if is_replayed else replace(key, is_replayed=False)
     open_step_values(root, key).problem_indexes.update(dict.fromkeys(weights))
     if is_startup_call(key):
@@ -183,9 +186,13 @@ def _move_to_open_step(
     return change, replace(key, is_replayed=False)
 
 
+def _is_replayed_weight_call(root: RootState, call: SetProblemWeights | SumWeightChanges) -> bool:
+    return is_replayed_call(root, call.key, is_weight_history_known(root, call.key))
+
+
 def _select_weights(root: RootState, call: SetProblemWeights | SumWeightChanges) -> dict[int, int]:
     kept: list[Container[int]] = [root.problem_weights]
-    if not is_replayed_call(root, call.key):
+    if not _is_replayed_weight_call(root, call):
         kept = [values.problem_indexes for values in list_later_values(root, call.key)]
     return {
         index: quantize_weight(new)

@@ -75,7 +75,7 @@ def record_exit_error(directory: Path) -> Iterator[None]:
             (directory / name).unlink()
     try:
         yield
-    except RollexError as error:
+    except (RollexError, OSError) as error:
         with contextlib.suppress(OSError):
             (directory / ERROR_FILE_NAME).write_text(str(error), "utf-8", "replace")
         raise

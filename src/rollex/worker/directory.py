@@ -74,7 +74,9 @@ class DirectoryDisk:
         if run_id.hex() != self._run_name:
             self._run_name, self._unwritten, self._unsynced = run_id.hex(), {}, {}
         submissions = dict(self._unwritten)
-        for path in list(self._outbox_directory.iterdir()):
+        # Its owner may have deleted it.
+        is_present = self._outbox_directory.exists()
+        for path in list(self._outbox_directory.iterdir()) if is_present else ():
             match = _SUBMISSION_NAME.fullmatch(path.name)
             if match and match[1] != self._run_name:
                 path.unlink()

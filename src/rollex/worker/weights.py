@@ -94,7 +94,8 @@ class WeightFollower:
                     backoff.reset()
                     retry_delay_s = None
                 except (RollexError, OSError) as error:
-                    self.storage_error = str(error) if isinstance(error, CacheFullError) else ""
+                    is_local = isinstance(error, CacheFullError | PermissionError)
+                    self.storage_error = str(error) if is_local else ""
                     if not self.network.is_paused:
                         logger.warning(
                             "weights could not be updated, and will be retried: %s", error

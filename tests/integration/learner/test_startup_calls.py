@@ -155,6 +155,59 @@ async def test_first_replayed_step_of_a_schedule_undoes_no_later_step(replayed_v
     assert await get_values(harness) == (5, 5)
 
 
+def upgrade_state(harness):
+    harness.root.step_values = {}
+    complete_format_6(harness.exchange.state)
+
+
+@pytest.mark.parametrize("checkpoint_version", [0, 2])
+async def test_edit_at_an_upgrade_takes_effect_once(checkpoint_version):
+    harness = await create_learner_harness()
+    await set_values(harness, 9)
+    for version in range(1, 5):
+        is_checkpoint = version == checkpoint_version
+        await (harness.publish_version() if is_checkpoint else publish_weights(harness))
+    upgrade_state(harness)
+    await harness.restart_learner()
+    await set_values(harness, 5)
+    assert await get_values(harness) == (5, 5)
+    while harness.learner.is_replaying:
+        await publish_weights(harness)
+    await harness.publish_version()
+    harness.apply(ChangeTask(TaskChange(5, max_tokens=7)))
+    await harness.restart_learner()
+    await set_values(harness, 5)
+    assert await get_values(harness) == (7, 5)
+
+
+@pytest.mark.parametrize("has_operator_change", [False, True])
+async def test_replayed_call_at_an_upgrade_undoes_no_change_of_its_own_step(has_operator_change):
+    harness = await create_learner_harness()
+    await set_values(harness, 9)
+    await harness.publish_version()
+    await set_values(harness, 5)
+    if has_operator_change:
+        harness.apply(ChangeTask(TaskChange(1, max_tokens=7)))
+    await publish_weights(harness)
+    upgrade_state(harness)
+    await harness.restart_learner()
+    await set_values(harness, 5)
+    assert await get_values(harness) == (7 if has_operator_change else 5, 5)
+
+
+@mark_known_issue("0.7.0 did not record in which step a problem's weight was overwritten")
+async def test_edit_of_weights_at_an_upgrade_takes_effect_after_a_curriculum():
+    harness = await create_learner_harness()
+    for weights in ({3: 9, 4: 9}, {4: 0}):
+        await harness.learner.set_problem_weights(weights)
+        await harness.publish_version()
+    await publish_weights(harness)
+    upgrade_state(harness)
+    await harness.restart_learner()
+    await harness.learner.set_problem_weights({3: 5, 4: 5})
+    assert get_weights(harness, 3) == [5]
+
+
 @pytest.mark.parametrize("is_named", [False, True])
 @pytest.mark.parametrize("is_in_open_step", [False, True])
 async def test_restated_value_of_the_checkpoint_undoes_no_later_step(is_named, is_in_open_step):

@@ -12,7 +12,7 @@ import pytest
 from rollex.protocol.errors import RollexError
 from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.worker import files
-from rollex.worker.control import request_pause
+from rollex.worker.control import ERROR_FILE_NAME, record_exit_error, request_pause
 from rollex.worker.directory import DirectoryDisk
 from rollex.worker.disk import TrustState
 from rollex.worker.quota import MonthlyDownloads
@@ -137,6 +137,17 @@ async def test_version_is_saved_after_the_directory_was_deleted(disk, tmp_path):
     shutil.rmtree(tmp_path)
     await asyncio.wait_for(disk.save_highest_version(3), WAIT_TIMEOUT_S)
     assert DirectoryDisk(tmp_path).open_run(RUN_ID) == (3, [])
+
+
+async def test_run_is_opened_after_the_outbox_was_deleted(disk, tmp_path):
+    shutil.rmtree(tmp_path / "outbox")
+    assert disk.open_run(RUN_ID) == (0, [])
+
+
+def test_file_error_that_ends_the_worker_is_kept_for_its_status(tmp_path):
+    with pytest.raises(PermissionError), record_exit_error(tmp_path):
+        raise PermissionError(errno.EACCES, "Permission denied", "outbox")
+    assert "Permission denied: 'outbox'" in (tmp_path / ERROR_FILE_NAME).read_text()
 
 
 def damage_files(paths, fault, patch):

@@ -30,7 +30,7 @@ from rollex.exchange.migration import (
     watches,
 )
 from rollex.exchange.migration.records import Record
-from rollex.exchange.root.idempotency import record_scheduled_change
+from rollex.exchange.root.idempotency import infer_step_values
 from rollex.exchange.state import State
 
 RELEASED_FORMATS = range(1, 6)
@@ -63,9 +63,7 @@ def migrate_snapshot(format_version: int, body: msgspec.Raw) -> State:
 
 def complete_format_6(state: State) -> State:
     """Set the fields that format 6 lacks, where a default is right only for a new run."""
-    state.root.first_recorded_step = state.root.version + 1
-    for change in state.root.task_schedule.changes:
-        record_scheduled_change(state.root, change)
+    infer_step_values(state.root)
     cell = state.cell
     state.root.max_lag_start_step = max(_find_max_lag_start_step(cell), cell.raised_lag_start_step)
     rebuild_offer_times(cell)

@@ -72,11 +72,40 @@ def find_edit_epoch(root: RootState, edit_epochs: dict[_Name, int], names: Itera
     return max((epoch for epoch in epochs if epoch < root.epoch), default=0)
 
 
-def is_replayed_call(root: RootState, key: IdempotencyKey | None) -> bool:
-    """Return whether the call is part of a step's replay, and cannot be a new startup call."""
+def is_replayed_call(root: RootState, key: IdempotencyKey | None, is_history_known: bool) -> bool:
+    """Return whether the call is part of a step's replay, and cannot be a new startup call.
+
+    `is_history_known`: the root can tell whether steps from before the upgrade set its values.
+    """
     if not (isinstance(key, DefaultKey) and key.is_replayed):
         return False
-    return not key.is_startup or key.step < root.first_recorded_step
+    return not key.is_startup or (key.step < root.first_recorded_step and not is_history_known)
+
+
+def is_weight_history_known(root: RootState, key: IdempotencyKey | None) -> bool:
+    """Return whether only a startup call can have set the call's problems before the upgrade."""
+    if not (isinstance(key, DefaultKey) and key.is_replayed and key.is_startup):
+        return False
+    if not root.problem_weights:
+        return True
+    return not root.has_unrecorded_overwrites and any(
+        record.scope == key.calls[0][1] for record in root.startup_keys.values()
+    )
+
+
+def infer_step_values(root: RootState) -> None:
+    """Derive from a state of format 6 what its steps since the checkpoint may have set."""
+    root.first_recorded_step = root.version + 1
+    root.has_unrecorded_overwrites = root.weight_sequence > len(root.problem_weights)
+    first_steps = {record.version for record in root.startup_keys.values()}
+    for change in root.task_schedule.changes:
+        record_scheduled_change(root, change)
+        if (version := change.from_version) > root.version:
+            continue
+        if version not in first_steps:
+            root.step_values.setdefault(version, StepValues()).changes.append(change)
+        elif version:
+            root.step_values.setdefault(version - 1, StepValues()).scheduled_changes.append(change)
 
 
 def list_later_values(root: RootState, key: IdempotencyKey | None) -> list[StepValues]:

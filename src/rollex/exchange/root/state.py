@@ -231,6 +231,8 @@ class RootState(Struct):
     # By `list_setting_paths` and by problem index, the last epoch in which a startup call set it.
     setting_edit_epochs: dict[str, int] = {}
     weight_edit_epochs: dict[int, int] = {}
+    # Whether a problem's weight was set twice before `first_recorded_step`.
+    has_unrecorded_overwrites: bool = False
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
