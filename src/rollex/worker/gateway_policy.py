@@ -36,8 +36,7 @@ MAX_REBALANCING_REQUEST_AGE_S = 0.5
 DRAIN_TIMEOUT_S = 2.0
 # A worker leaves once requests over this age have added up to a time in this range. That time also
 # falls at this rate. A prompt pong excuses the link, and the gateway handles delays behind it.
-LATE_REQUEST_AGE_S, LATE_TIME_RANGE_S, _LATE_TIME_DECAY_RATE = 2.0, (45.0, 135.0), 0.25
-MAX_PROMPT_PONG_DELAY_S = 1.0
+LATE_REQUEST_AGE_S, LATE_TIME_RANGE_S, _LATE_TIME_DECAY_RATE = 1.0, (45.0, 135.0), 0.25
 # One long upload or outage is no slow gateway.
 _MAX_LATE_TIME_PER_REQUEST_S = 20.0
 # For this long only a failover returns to that gateway, which bounds the moves on a slow own link.
@@ -163,7 +162,7 @@ class GatewayPolicy:
 
     def handle_pong(self, delay_s: float) -> None:
         """`delay_s` excludes the time in which the ping waited behind this worker's uploads."""
-        self._lateness.is_link_fast = delay_s < MAX_PROMPT_PONG_DELAY_S
+        self._lateness.is_link_fast = delay_s < LATE_REQUEST_AGE_S
 
     def handle_reachability(self, now: float, is_ledger_reachable: bool) -> None:
         if is_ledger_reachable:
