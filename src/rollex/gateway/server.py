@@ -66,6 +66,7 @@ _MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
 _CHUNK_READ_TIMEOUT_S = 30.0
 _SOURCE_BYTES = 8
 _ISOLATED_DETAIL = "this gateway cannot reach the ledger, but another one can"
+_NO_RUN_DETAIL = "this gateway has just started, or the learner has not published version 0"
 _UPGRADE_DETAIL = (
     f"Install rollex {MIN_WORKER_RELEASE} or later: run `pip install --upgrade .` in a checkout of "
     "that release, or pass its git URL. Then run `rollex worker` again; it keeps its identity"
@@ -225,7 +226,7 @@ class _Gateway:
         channel = await self._accept_channel(request)
         try:
             if self._context is None:
-                raise RefusedError(Reason.UNAVAILABLE, "the learner has not published version 0")
+                raise RefusedError(Reason.UNAVAILABLE, _NO_RUN_DETAIL)
             if self._isolation.is_isolated:
                 raise RefusedError(Reason.UNAVAILABLE, _ISOLATED_DETAIL)
             if hello := await self._authenticate_connection(self._context, channel):
