@@ -8,6 +8,7 @@ from msgspec import Meta
 from rollex.bench.workload.values import PositiveQuantity, Quantity, Share, Table
 
 _NODES = r"learner|verifier:all|cell:\d+|gateway:(\d+|all)|ledger:(\d+|all|leader|follower|oldest)"
+_LEDGER_PREFIXES = ("ledger:", "cell:")
 
 
 class FaultKind(StrEnum):
@@ -63,6 +64,20 @@ class Fault(Table, frozen=True, kw_only=True):
         if self.replace_after_s is not None and self.replace_after_s > self.duration_s:
             raise ValueError(
                 f"replace_after_s {self.replace_after_s:g} is above duration_s {self.duration_s:g}"
+            )
+        self._check_ledger_node()
+
+    def _check_ledger_node(self) -> None:
+        """Refuse a fault with no effect: only ledger nodes have a disk and accept other nodes."""
+        if self.target.startswith(_LEDGER_PREFIXES):
+            return
+        is_disk_fault = self.kind in (FaultKind.SLOW_DISK, FaultKind.DISK_FULL)
+        if is_disk_fault or self.disk is not DiskState.INTACT:
+            raise ValueError(f"target is {self.target!r}, but a disk fault needs a ledger node")
+        if self.kind is FaultKind.PARTITION and not self.peers.startswith(_LEDGER_PREFIXES):
+            raise ValueError(
+                f"target is {self.target!r} and peers is {self.peers!r}, "
+                "but a partition needs a ledger node on one side"
             )
 
     def _require_key(self, key: str, is_required: bool, condition: str) -> None:
