@@ -53,3 +53,5 @@ included 311,755 lost disks, 587,531 crashes during recovery, 495,028 elections,
 from a slow disk, 80,666 snapshot installations and 77,880 bans between a claim and its seal.
 
 After ranks, context tokens and the split into a root and cells, 20,100 seeds passed at commit 9ab1d80.
+
+Seeds 0 to 100,008 of `python -m tests.simulation --cells` passed at commit `9798197`, in 15 core-hours.
