@@ -194,3 +194,30 @@ With long prompts, over half of the time is prefill. Sharing a prompt's pages wi
 ## The baseline
 
 llama.cpp (llama-cpp-python 0.3.38) built by GCC 12 dies of an illegal instruction on a processor with AMX: the compiler drops the stores of the tile configuration. The figures use Clang 19.
+
+## Through the worker, against `huggingface` 0.6.0
+
+These are tokens per second of a real worker and verifier with SmolLM2-135M, on 3 virtual cores of a busy Emerald Rapids Xeon. Each is the median and range of three alternating runs, or a single run.
+A sample has up to 128 generated tokens. Generation counts only those, but its time includes the prompts and the submission. An audit counts the prompt too.
+
+| Instruction set | Work | Prompt length | `int8` | `huggingface`, as of 0.6.0 | llama.cpp Q8_0 | Share of the roofline |
+|---|---|---|---|---|---|---|
+| `amx` | Generate 32 at once | 150 | 1,194 (952–1,253) | 113 (105–138) | 420 (306–428) | 28% |
+| | Generate 8 at once | 2,000 | 136 (135–140) | 22 (21–25) | 37 (31–42) | 26% |
+| | Audit | 150 | 4,092 (3,317–4,236) | 620 (476–1,256) | 1,254 (972–1,331) | 17% |
+| | Audit | 2,000 | 3,635 (3,282–3,849) | 289 (266–291) | 817 (666–1,085) | 17% |
+| `avx2` | Generate 32 at once | 150 | 350 (334–367) | 122 (120–123) | 135 (131–146) | 59% |
+| | Generate 8 at once | 2,000 | 35 | 18 | 14 | 53% |
+| | Audit | 150 | 957 (946–1,000) | 420 (395–445) | 318 (291–349) | 75% |
+| | Audit | 2,000 | 799 | 167 | 306 | 73% |
+
+- Each worker has one process with 3 threads. `int8` is timed over three batches, and `huggingface` over one. The `huggingface` verifier has 3 processes, which so few samples load unevenly, so its audit figures are rough.
+- llama.cpp (llama-cpp-python 0.3.38, built by Clang) computes only logits, on random weights, with the better of its two attention kernels. For `avx2`, PyTorch and llama.cpp were limited to it too.
+- The roofline takes each step at the slower of two rates measured on the same cores: reading the weights and the cache at 36 GB/s, and 3,028 (`amx`) or 159 (`avx2`) billion multiply-adds per second. It allows no time for softmax or sampling.
+
+```sh
+taskset -c 1-3 python benchmarks/int8_worker.py --server-core 0 --model DIRECTORY --huggingface-python PYTHON --llama-python PYTHON 32:150 8:2000  # and --avx2
+taskset -c 1-3 python benchmarks/int8_cpu_roofline.py
+```
+
+With `avx2`, generation misses the target of 6 times 0.6.0, and so would the roofline.
