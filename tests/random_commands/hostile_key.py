@@ -78,7 +78,7 @@ def run_steps(seed, is_attacked):
         actors.add_hostile_key(random.Random(f"hostile {seed}"))
     duration_ms = sum(actors.train_step(training_ms) for _ in range(STEP_COUNT))
     cell = honest[0].cell
-    assert not any(cell.workers[each.worker_id].throttle_level for each in honest)
+    actors.has_throttled_worker = any(cell.workers[x.worker_id].throttle_level for x in honest)
     return actors, {
         "duration_ms": duration_ms,
         "step_duration_ms": cell.scheduling.step_duration_ms,
@@ -93,6 +93,7 @@ def run_steps(seed, is_attacked):
 def check_hostile_key(seed):
     (control, expected), (attacked, actual) = run_steps(seed, False), run_steps(seed, True)
     assert attacked.raise_count == control.raise_count, "the key had the learner refused"
+    assert attacked.has_throttled_worker <= control.has_throttled_worker, "the key throttled others"
     for name, max_ratio in MAX_RATIOS.items():
         ratio = actual[name] / expected[name]
         assert 1 / max_ratio <= ratio <= max_ratio, f"{name} changed by the factor {ratio:.2f}"

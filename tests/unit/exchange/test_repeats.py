@@ -106,8 +106,35 @@ def test_repeats_of_long_audits_fill_the_slots_of_standbys_only(standby_hosts, e
     assert 6000 / interval_ms == expected_count
 
 
-@each_repeat
-@pytest.mark.parametrize("outcome", [PASS, DOUBTFUL, None])
+@pytest.mark.parametrize("is_claimed", [False, True])
+@pytest.mark.parametrize(
+    ("outcome", "detail", "expected_rewards"),
+    [(PASS, "scored", [0.0]), (PASS, "timeout", [1.0]), (DOUBTFUL, "", [])],
+)
+@pytest.mark.parametrize("repeated", [False], indirect=True)
+def test_two_hosts_correct_a_score_that_cannot_ban(
+    repeated, outcome, detail, expected_rewards, is_claimed
+):
+    sample_id = repeated.sample.sample_id
+    claimed_ids = repeated.claim_samples()[0] if is_claimed else []
+    for host in (SECOND, THIRD):
+        assert repeated.sample_state in (SampleState.VERIFIED, SampleState.CLAIMED)
+        assert repeated.take_samples(host)
+        verdict = Verdict(sample_id, False, outcome, 0.0, detail, certainty=Certainty.VARIABLE)
+        repeated.apply(ReportVerdicts(host, get_verifier_id(host), [verdict]))
+        check_invariants(repeated.state)
+    # The learner has the first host's reward in its claim.
+    sealed = repeated.seal_samples(claimed_ids).samples
+    assert bool(sealed) == (is_claimed and detail == "timeout")
+    assert [sample.reward for sample in sealed + repeated.consume()] == expected_rewards
+    assert not (repeated.state.bans or repeated.verification.rescores)
+
+
+@pytest.mark.parametrize(
+    ("repeated", "outcome"),
+    [(False, PASS), (False, None), (True, PASS), (True, DOUBTFUL), (True, None)],
+    indirect=["repeated"],
+)
 def test_repeat_without_a_vote_for_a_ban_delays_and_costs_nothing(repeated, outcome):
     assert repeated.sample_state is SampleState.VERIFIED
     if outcome is None:

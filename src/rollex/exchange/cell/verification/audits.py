@@ -131,7 +131,7 @@ def withhold_sample(state: CellState, sample: Sample) -> None:
     """Audit a claimed sample, and make its worker's later ones wait as behind a drawn audit."""
     sample.was_withheld = True
     if sample.state is CLAIMED:
-        _unverify_samples(state, state.samples.find_all(list_later_sample_ids(state, sample)))
+        unverify_samples(state, state.samples.find_all(list_later_sample_ids(state, sample)))
     start_audit(state, sample, AuditKind.SUSPICION)
 
 
@@ -191,10 +191,10 @@ def start_probation_audits(state: CellState, samples: list[Sample]) -> None:
 def hold_suspected_samples(state: CellState, samples: list[Sample]) -> None:
     """Make those of `samples` unverified whose worker is in `state.verification.suspicions`."""
     suspicions = state.verification.suspicions
-    _unverify_samples(state, [sample for sample in samples if sample.worker_id in suspicions])
+    unverify_samples(state, [sample for sample in samples if sample.worker_id in suspicions])
 
 
-def _unverify_samples(state: CellState, samples: list[Sample]) -> None:
+def unverify_samples(state: CellState, samples: list[Sample]) -> None:
     for sample in reversed(samples):
         is_verified = sample.state is VERIFIED or sample.state is CLAIMED
         is_prepared = sample.sample_id in state.batches.prepared_ids

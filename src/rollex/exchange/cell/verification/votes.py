@@ -10,6 +10,7 @@ from rollex.exchange.cell.verification.audits import (
     advance_workers,
     start_requested_audit,
     suspect_worker,
+    unverify_samples,
 )
 from rollex.exchange.cell.verification.checks import (
     copy_sample,
@@ -54,6 +55,7 @@ from rollex.protocol.samples import Sample
 
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 _SPARE = AuditKind.SPARE
+_TIMEOUT_STATUS = "timeout"
 
 
 def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
@@ -288,6 +290,8 @@ def _apply_votes(
         is_subjective = key in verification.subjective_scorer_keys
     host_count, excluded_host = verification.count_voters(is_audit), verification.excluded_host
     decision = decide_check(claim, check.votes, host_count, excluded_host, is_subjective)
+    if check.is_optional and not is_audit and _is_pass_refuted(check, decision):
+        _withdraw_pass(state, sample_id, check)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
     elif isinstance(decision, Vote):
@@ -300,6 +304,23 @@ def _apply_votes(
             _pass_check(state, is_audit, sample_id, check, decision)
     else:
         _continue_check(state, is_audit, sample_id, check)
+
+
+def _is_pass_refuted(repeat: Check, decision: Vote | NoDecision) -> bool:
+    """Two hosts must contradict it. Standbys may be slow, so their timeouts do not."""
+    if isinstance(decision, Vote):
+        agreeing = [vote for vote in repeat.votes if are_equal_results(vote, decision)]
+        is_timeout = any(vote.detail == _TIMEOUT_STATUS for vote in agreeing)
+        return not (is_timeout or are_equal_results(repeat.votes[0], decision))
+    doubt_count = sum(vote.outcome is Outcome.DOUBTFUL for vote in repeat.votes)
+    return decision is NoDecision.UNDECIDED and doubt_count > 1
+
+
+def _withdraw_pass(state: CellState, sample_id: int, repeat: Check) -> None:
+    """Let the repeat end as the sample's own rescore. A claim has the old reward, so it ends."""
+    if (sample := outcomes.find_unsealed_sample(state, sample_id)) is not None:
+        repeat.kind = AuditKind.FLOOR
+        unverify_samples(state, [sample])
 
 
 def _pass_check(
