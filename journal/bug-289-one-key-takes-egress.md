@@ -14,8 +14,14 @@
 - An index is paced and charged like chunks.
 - Relays and the dashboard accept connections as a gateway does, with its bounds on anonymous and idle ones.
 
+**The first fix caused three bugs,** which an independent model tester of it found.
+
+- A busy relay accepted 50 connections a second, as a gateway does to protect its sessions, and 309 of 600 new workers timed out on it. A relay now starts up to 512 per turn.
+- The refusal was status 503, so the relay left a sound gateway for a hung one. It is now 429, for which a relay keeps its upstream. A relay behind that relay sees only a broken stream, and tries its next upstream as after any failure.
+- A joining worker offered to forward a new delta only once it had its snapshot's index, which now takes time. A test showed that, and I wrongly added a wait to the test. The worker now offers meanwhile too, and the test is as it was.
+
 **Options not taken.** Capping the priority by the kind of file would slow reserved joins, which read snapshots as `u=0`. Weighing workers instead of priorities in the pacer would let a thousand workers that catch up starve the forwarders. Only the grant knows a stream's true priority, and a 0.7.0 worker does not show it to a gateway.
 
 **Cost.** An index waits for the capped egress. A new key can still take two copies of each listed file, once, at the highest priority.
 
-**Tests.** `tests/unit/weights/test_readers.py` and `tests/integration/weights/test_relay_limits.py`. Two older tests assumed that an index bypasses the pacer; one now waits for it, and the other's stalled pacer lets it pass.
+**Tests.** `tests/unit/weights/test_readers.py` and `tests/integration/weights/test_relay_limits.py`. The stalled pacer of `test_ban_ends_a_stream_in_progress` now lets the index pass.

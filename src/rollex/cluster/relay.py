@@ -18,6 +18,8 @@ from rollex.weights.swarm.relay import RelayOptions, RelayService
 logger = logging.getLogger(__name__)
 
 _PRUNE_INTERVAL_S = 60.0
+# A worker's wait for its connection counts towards its timeout on the relay.
+_ACCEPT_BATCH_SIZE = 512
 
 
 async def serve_relay(
@@ -32,7 +34,9 @@ async def serve_relay(
     connections = DownloadConnections()
     app.on_response_prepare.append(connections.authenticate_download)
     async with aclosing(relay), AsyncExitStack() as servers:
-        server = serve_with_accept_queue(app, *parse_address(listen_address), server_context)
+        server = serve_with_accept_queue(
+            app, *parse_address(listen_address), server_context, min_batch_size=_ACCEPT_BATCH_SIZE
+        )
         await servers.enter_async_context(server)
         if admin_address is not None:
             admin_app = create_admin_app(partial(relay.check_health, HEALTH_TIMEOUT_S))

@@ -86,8 +86,13 @@ async def serve_with_accept_queue(
     ssl_context: SSLContext | None = None,
     *,
     reuse_port: bool = False,
+    min_batch_size: int = 1,
 ) -> AsyncIterator[int]:
-    """Serve `app` behind a `ConnectionQueue`, and yield its port."""
+    """Serve `app` behind a `ConnectionQueue`, and yield its port.
+
+    A busy event loop still starts `min_batch_size` connections per turn. A server whose established
+    connections are no more urgent than new ones raises it.
+    """
     anonymous_connections = app[_ANONYMOUS_CONNECTIONS] = AnonymousConnections()
     app.on_response_prepare.append(_restart_anonymous_timeout)
     async with (
@@ -104,6 +109,7 @@ async def serve_with_accept_queue(
             create_protocol = partial(TlsConnection, ssl_context, runner.server, threads=threads)
         queue = ConnectionQueue(listeners, create_protocol)
         queue.handshake_threads = threads
+        queue.min_batch_size = min_batch_size
         queue.anonymous_connections = anonymous_connections
         stack.push_async_callback(queue.close)
         yield int(listeners[0].getsockname()[1])
@@ -125,6 +131,7 @@ class ConnectionQueue:
         self._queue: FairQueue[_Turn] = FairQueue()
         self.anonymous_connections = AnonymousConnections()
         self.handshake_threads = HandshakeThreads()
+        self.min_batch_size = 1
         self._has_queued = asyncio.Event()
         loops: list[Callable[[], Awaitable[None]]] = [
             self._start_handshakes,
@@ -184,7 +191,7 @@ class ConnectionQueue:
         turn_cost_s, busy_s, turn_count = 0.0, 0.0, 1
         while await self._has_queued.wait():
             interval_s = max(MAX_ACCEPT_INTERVAL_S, turn_cost_s / MAX_FORCED_TIME_SHARE)
-            remaining_count = await _wait_for_accept_budget(interval_s)
+            remaining_count = max(await _wait_for_accept_budget(interval_s), self.min_batch_size)
             await self.handshake_threads.wait_for_free_thread()
             previous_busy_s = busy_s
             busy_s = self.anonymous_connections.busy_s + self.handshake_threads.busy_s

@@ -10,12 +10,13 @@ import pytest
 from rollex.cluster.relay import serve_relay
 from rollex.gateway import anonymous
 from rollex.gateway.weights import WeightServiceOptions
+from rollex.protocol.errors import UnavailableError
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache import chunks
 from rollex.weights.files import store_file
 from rollex.weights.swarm.http_source import PATH_PREFIX, HttpSource
 from rollex.weights.swarm.pacing import Pacer
-from rollex.weights.swarm.relay import RelayOptions, RelayService
+from rollex.weights.swarm.relay import FailoverSource, RelayOptions, RelayService
 from rollex.weights.swarm.transport import HttpTransport
 from tests.support.waiting import wait_until
 from tests.support.weights import VersionChain, fetch_status, open_swarm, serve_routes
@@ -141,3 +142,23 @@ async def test_relay_bounds_its_idle_connections(monkeypatch, unused_tcp_port):
             writer.write(b"GET /")
             readers.append(reader)
         await wait_until(lambda: any(each.at_eof() or each.exception() for each in readers))
+
+
+async def test_refusal_of_one_key_demotes_no_upstream(chain):
+    digest = chain.artifacts[0].file.index_digest
+    index = await chain.source.fetch_index(digest)
+    async with open_swarm(chain, WeightServiceOptions()) as swarm:
+        token = swarm.service.create_token(0)
+        for _ in range(3):
+            await fetch_path(swarm.url, f"{digest.hex()}/chunks/0-{index.chunk_count}", token)
+        transport = HttpTransport(get_headers=lambda: {"Via": "1.1 rollex-nginx"})
+        other = Mock(side_effect=AssertionError("the relay left a sound upstream"))
+        other = Mock(fetch_index=other, stream_chunks=other)
+        source = FailoverSource([HttpSource(transport, swarm.url, lambda _: token), other])
+        try:
+            with pytest.raises(UnavailableError):
+                await source.fetch_index(digest)
+            with pytest.raises(UnavailableError):
+                await anext(source.stream_chunks(digest, index, range(1), Priority.FORWARDED))
+        finally:
+            await transport.close()

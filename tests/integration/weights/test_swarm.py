@@ -331,8 +331,6 @@ async def test_worker_without_weights_is_seeded_with_the_newest_delta(swarm):
     # Its snapshot never arrives.
     stale.follower._source._request_grant = lambda: None
     await wait_until(lambda: sum(edge.is_open for edge in stale.member.receivers.values()) == 4)
-    # It has the snapshot's index, which the scarce egress delays.
-    await wait_until(lambda: stale.follower._source._transfer)
     # Nobody else uploads, so the operator's seeds are its only source.
     await swarm.publish_version()
     digest = swarm.chain.artifacts[-1].file.index_digest

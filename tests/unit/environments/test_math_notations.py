@@ -20,6 +20,13 @@ NOTATIONS = [
     ("45 (DVDs)", ["45"], ["4"]),
     ("288 (t-shirts)", ["288"], ["289"]),
     ("2 (a-b)", ["2a-2b"], ["2"]),
+    ("2 (cos theta)", ["2 (cos theta)"], ["2"]),
+    ("2 (alpha-beta)", ["2 (alpha-beta)"], ["2"]),
+    (
+        r"40 \mathrm{mph}, 30 \mathrm{mph}",
+        ["40 mph and 30 mph", "40 mph; 30 mph", "x=40 mph, y=30 mph", "30 mph, and 40 mph"],
+        ["40 mph and 31 mph", "40 km and 30 km"],
+    ),
     ("2 (xy)", ["2xy"], ["2"]),
     ("2 (sin x)", [r"2 (sin x)"], ["2"]),
     ("2 (thirds)", ["2 thirds"], ["2"]),
@@ -148,6 +155,7 @@ def test_subscripts_give_the_order_of_terms():
         ("Find $CD$ and $AB$, respectively.", "CD", "AB"),
         (r"Find $\angle B$ and $\angle A$, respectively.", r"\angle B", r"\angle A"),
         ("Find $f(2)$ and $f(-1)$, respectively.", "f(2)", "f(-1)"),
+        ("Find the y-intercept and the x-intercept of 2x+y=4, respectively.", "y", "x"),
         ("Find the first two terms.", "f(1)", "f(2)"),
         ("Find the solution of $2y+x=5$ and $x+y=3$, giving $x$ and $y$, respectively.", "x", "y"),
         ("Find, if $y - x = 4$ and $2y = 14$, both $x$ and $y$, respectively.", "x", "y"),
@@ -165,6 +173,9 @@ def test_names_that_the_prompt_sorts_by_value_keep_their_written_order():
     prompt = "List $a_1$ and $a_2$ in increasing order."
     check_rewards(1, "3, 7", format_boxes("a_2=3, a_1=7"), prompt)
     check_rewards(0, "3, 7", format_boxes("a_1=7, a_2=3"), prompt)
+    prompt = "Find the larger and the smaller one, respectively."
+    check_rewards(1, "8, 3", format_boxes(r"\theta_2=8, \theta_1=3", "f(2)=8, f(1)=3"), prompt)
+    check_rewards(0, "8, 3", format_boxes(r"\theta_1=3, \theta_2=8"), prompt)
 
 
 @pytest.mark.parametrize("question", ["A car needs 3 hours. How many?", "Stock A has 3. How many?"])
@@ -396,3 +407,27 @@ def test_a_figure_with_a_number_word_is_scored():
 def test_a_constant_that_precedes_a_bracket_may_be_distributed():
     prompt = "Simplify $k(x)+k(y)$, where k is a constant."
     check_rewards(1, "k(x+y)", format_boxes("kx+ky"), prompt)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "completion"),
+    [
+        ("Which value is not true?", r"So $\boxed{3}$ is incorrect."),
+        ("Welcher Schritt ist falsch?", r"So step $\boxed{3}$ is wrong."),
+        ("Find x for which the given function is undefined.", r"So x can't be $\boxed{3}$."),
+        ("Find the value, if any, that is excluded.", r"So x can't be $\boxed{3}$."),
+    ],
+)
+def test_denial_that_the_prompt_asks_for_is_an_answer(prompt, completion):
+    check_rewards(1, "3", [completion], prompt)
+
+
+def test_label_after_its_box_does_not_name_the_next_box():
+    for expected, length, width in [(1, 8, 3), (0, 3, 8)]:
+        text = rf"The width gives \boxed{{{length}}} (length) and \boxed{{{width}}} (width)."
+        check_rewards(expected, "8, 3", [text], SIDES)
+
+
+def test_variable_in_parentheses_is_no_unit():
+    check_rewards(0, "3 (m)", format_boxes("3"), "Simplify m+2m.")
+    check_rewards(1, "3 (m)", format_boxes("3"), "A 5-m rope loses 2 m. How long is it?")

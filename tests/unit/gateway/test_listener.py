@@ -58,7 +58,7 @@ async def server():
     with contextlib.ExitStack() as stack:
         recording = RecordingServer(stack)
         queue = listener.ConnectionQueue([recording.socket], recording.create_protocol)
-        recording.threads = queue.handshake_threads
+        recording.queue, recording.threads = queue, queue.handshake_threads
         yield recording
         await queue.close()
 
@@ -107,6 +107,13 @@ async def test_loop_that_is_never_idle_accepts_one_connection_per_batch(server, 
 async def test_long_iterations_accept_several_connections_per_batch(server):
     server.connect_clients(20)
     iteration_count = await run_busy_loop(server, 20, listener.MAX_ACCEPT_INTERVAL_S)
+    assert iteration_count / listener.ITERATIONS_PER_ACCEPT < 10
+
+
+async def test_busy_server_starts_its_minimum_batch_at_once(server):
+    server.queue.min_batch_size = 100
+    server.connect_clients(100)
+    iteration_count = await run_busy_loop(server, 100, iteration_s=0.0002)
     assert iteration_count / listener.ITERATIONS_PER_ACCEPT < 10
 
 

@@ -23,6 +23,8 @@ _REJECTION = re.compile(
     \ (?:wrong|incorrect|not\ correct|a\ mistake|an\ error)
     (?=[.,;!\n]|\ (?:because|since)\b|\ *\Z)"""
 )
+# In "step 2 is wrong", the box names a part of the prompt, and the words are the answer's reason.
+_ITEM_NOUN = re.compile(r"(?i)\b(?:step|statement|line|equation|claim)[\s$]*(?:\\\( ?)?\Z")
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
@@ -119,6 +121,8 @@ def _list_boxes(text: str, allows_denial: bool, allows_rejection: bool) -> list[
         if not content:
             content, end = _read_group(text, end)
         is_rejected = not allows_rejection and _REJECTION.match(text, end)
+        if is_rejected and _ITEM_NOUN.search(text[max(0, match.start() - 20) : match.start()]):
+            is_rejected = False
         if is_rejected or (not allows_denial and _is_denied(match)):
             content = f"not {content}"
         boxes.append(_Mark(match.start(), end, content.strip()))
@@ -189,6 +193,10 @@ def _join_labeled_boxes(text: str, boxes: list[_Mark], labels: Sequence[str]) ->
     """Return the last boxes in the order of `labels` if the text before each has one of them."""
     contents: dict[str, str] = {}
     ends = [0, *(box.end for box in boxes)]
+    # If a label follows the last box, each may belong to the box before it.
+    rest = re.split(r"[.?!]\s", text[ends[-1] : ends[-1] + MAX_ANSWER_LENGTH].lower())[0]
+    if any(label in rest for label in labels):
+        return ""
     for previous_end, box in list(zip(ends, boxes, strict=False))[-len(labels) :] if labels else ():
         start = max(previous_end, box.start - MAX_ANSWER_LENGTH)
         sentence = re.split(r"[.?!]\s", text[start : box.start].lower())[-1]

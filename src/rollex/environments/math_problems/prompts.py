@@ -42,8 +42,11 @@ _OTHER_REQUEST = re.compile(
 )
 _ARTICLE = re.compile(r"\ba (?!and\b)(?=[a-z]{3})")
 _OPERATION = re.compile(r"[\w{}\\]+(?: ?[-+*/^=<>] ?[-\w{}\\]+)+|\b\d+[a-zA-Z]\b")
+# As in "y-intercept" and "x-axis".
+_HYPHEN = re.compile(r"-(?=[a-z]{4})")
 _HINT = re.compile(r"(?i)\bhint\b[^.?!]*")
 _VALUE_ORDER = re.compile(r"(?i)ing order|st to\b")
+_COMPARATIVE = re.compile(r"(?i)\b(?:larg|small|great|less|bigg)e(?:r|st)\b")
 _VALUE_DIRECTION = re.compile(
     r"""(?ix) \b(?: (?P<increasing> (?:increas|ascend)ing\ order | (?:least|smallest|lowest)\ to )
     | (?:decreas|descend)ing\ order | (?:greatest|largest|highest)\ to )"""
@@ -56,10 +59,13 @@ _TERM_REQUEST = re.compile(r"(?i)\bthe (?:first|next) \w+ terms\b")
 _NEGATED_REQUEST = re.compile(
     r"""(?ix) \b(?:find|determine|what|which|how|state|give|list|identify)\b
     # A negation in a condition, or in an event whose probability is requested, excludes no value.
-    (?: (?!\b(?:if|given|assuming|provided|probability)\b) [^.?!] ){0,120}?
+    (?: (?!\b(?:if(?!\ any\b)|(?<!the\ )(?<!a\ )(?:given|provided)|assuming|probability)\b)
+         [^.?!] ){0,120}?
     (?: \b(?:not|cannot|never|excluded|undefined|impossible|restrict\w+) | n't )\b"""
 )
-_MISTAKE = re.compile(r"(?i)\b(?:wrong|incorrect|not correct|mistak|error|erroneous|false)")
+_MISTAKE = re.compile(
+    r"(?i)\b(?:wrong|incorrect|not correct|mistak|error|erroneous|false|invalid|untrue|except)"
+)
 _PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
 _VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|calculate|what|how)\b")
 _FORM_REQUEST = re.compile(
@@ -138,11 +144,13 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
             return None
     elif not _TERM_REQUEST.search(request):
         for clause in [request, *reversed(_REQUEST_CLAUSE.findall(_HINT.sub("", text)))]:
-            clause = _OPERATION.sub("", _ARTICLE.sub("", clause))
+            clause = _OPERATION.sub("", _HYPHEN.sub(" ", _ARTICLE.sub("", clause)))
             offsets = {x: match.start() for x in names if (match := patterns[x].search(clause))}
             if len(offsets) == len(names):
                 return sorted(names, key=offsets.__getitem__)
     parts = {name: re.split("[_(]", name.removesuffix(")")) for name in names}
+    if _COMPARATIVE.search(request) and not _VALUE_ORDER.search(request):
+        return None
     if len({(each[0], len(each)) for each in parts.values()}) > 1:
         return None
     return sorted(names, key=lambda name: int(parts[name][1]))
@@ -155,7 +163,7 @@ def is_exclusion_requested(prompt: str) -> bool:
 
 def mentions_mistake(prompt: str) -> bool:
     """Then a correct answer may be called wrong, as for "Which step is incorrect?"."""
-    return _MISTAKE.search(prompt) is not None
+    return _MISTAKE.search(prompt) is not None or is_exclusion_requested(prompt)
 
 
 def list_item_labels(prompt: str) -> list[str]:

@@ -6,6 +6,7 @@ A unit consists of units of measurement and of nouns that the problem counts. An
 
 import re
 
+from rollex.environments.math_problems.latex import FUNCTION_NAME
 from rollex.environments.math_problems.notation import WORD
 
 SCALES = {
@@ -56,6 +57,10 @@ _NUMBER_PLURAL = re.compile(
 )
 _PLURAL_NOUN = re.compile(rf"\b(?!{_NUMBER_PLURAL.pattern})[^\W\d_][\w-]+[^\Wsiu]s\b")
 _OPERATION_WORDS = frozenset(("mod", "modulo", "base", "squared", "cubed", "factorial", "at"))
+_FORMULA_WORD = re.compile(
+    rf"(?i)\b(?:{FUNCTION_NAME}|sqrt|alpha|beta|gamma|delta|epsilon|theta|lambda|sigma|omega"
+    r"|[pc]hi|psi|rho|tau)\b"
+)
 _CJK_UNIT = re.compile(
     r"(?:(?![〇一二三四五六七八九十百千万萬亿億兆半打负負或])[\u3001-\ud7a3]){1,3}"
 )
@@ -95,7 +100,9 @@ def is_counted_noun(phrase: str) -> bool:
     """Whether the words that label a number leave its value as it is."""
     words = phrase.lower().split()
     has_word = WORD.search(phrase) or re.search(r"\b(?:[A-Z]{2,}s|[kKMGT]B)\b", phrase)
-    is_factor = _NUMBER_PLURAL.match(words[0]) or words[0] in _OPERATION_WORDS
+    if words[0] in _OPERATION_WORDS or _FORMULA_WORD.search(phrase):
+        return False
+    is_factor = _NUMBER_PLURAL.match(words[0])
     return bool(has_word) and not is_factor and _QUALIFIERS.isdisjoint(map(_get_stem, words))
 
 

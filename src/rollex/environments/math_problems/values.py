@@ -58,8 +58,8 @@ _QUANTITY = re.compile(
 )
 # A sign of percent or degrees belongs to its item.
 _NUMBER_LIST = re.compile(r"(?!.*(?:%|\\circ))(?P<bracket>\()?(?P<items>[^()]+)(?(bracket)\))")
-# It separates no thousands.
-_COMMA = re.compile(r"(?<!\d),")
+# With the next item's name. Its comma separates no thousands.
+_SEPARATOR = re.compile(r"((?:(?<!\d),(?: (?:and|or)\b)?|;| (?:and|or)\b) ?(?:\w ?= ?)?|^\w ?= ?)")
 # A lone `$` opens no formula.
 _CURRENCY_SIGN = re.compile(r"\\(\$)|^[^$]*(\$)[^$]*$|([€£¥₹])")
 
@@ -126,13 +126,16 @@ def _split_item_units(text: str, source: str, context: str) -> tuple[str, Unit] 
     """Return `8, 3` and the unit for `8 cm, 3 cm`, or None unless all numbers have one unit."""
     if not (match := _NUMBER_LIST.fullmatch(text)):
         return None
-    items = [_split_unit(each.strip(), source, context) for each in _COMMA.split(match["items"])]
-    unit = items[0][1]
-    if len(items) < 2 or not unit or any(each[1] != unit for each in items):
+    parts = _SEPARATOR.split(match["items"])
+    items = [_split_unit(each.strip(), source, context) for each in parts[::2] if each]
+    if len(items) < 2 or not (unit := items[0][1]) or any(each[1] != unit for each in items):
         return None
     if not all(parse_literal(value) for value, _ in items):
         return None
-    expression = ", ".join(value for value, _ in items)
+    parts[1::2] = [re.sub("^[,;] ?", ", ", each) for each in parts[1::2]]
+    values = (value for value, _ in items)
+    parts[::2] = [each and next(values) for each in parts[::2]]
+    expression = "".join(parts)
     return f"({expression})" if match["bracket"] else expression, unit
 
 

@@ -39,6 +39,7 @@ _ACCEPTED_ERROR = re.compile(
     (?=[^.\n]*\b(?:differ|error|inaccura)) [^.\n]{{0,120}}?
     \b(?:at\ most | (?:not?\ (?:more|greater)|less)\ than | not\ exceed) [\s$]+ {_SMALL_POWER}"""
 )
+_MANTISSA = re.compile(rf"(?ix) \d \s* (?:[*\u00b7\u00d7x]|\\cdot|\\times) \s* {_SMALL_POWER}")
 _ERROR_WORD = re.compile("(?i)error|within|differ|accepted|considered|checked|judged")
 _POSSIBLE_ERROR = re.compile(
     r"(?i)\b(?:10[\s^{(]{1,4}|1\W?e\W{0,4})[-\N{MINUS SIGN}]\W{0,3}\d|\b(?:absolute|relative) error"
@@ -80,24 +81,27 @@ def find_precision(statement: str, outputs: Sequence[str], stated_error: float) 
     """A stated error takes precedence over a number of decimal places."""
     digit_count = find_requested_digit_count(statement)
     powers = list(map(_parse_power, re.finditer(rf"(?ix)\b{_SMALL_POWER}", statement)))
+    requests = list(_PLACE_REQUEST.finditer(statement))
+    counts = {_parse_count(request["count"]) for request in requests}
     if stated_error:
         # The first error of a statement may describe its input. An expected output may come from
         # another accepted program, with the opposite error.
-        error = 2 * max([stated_error, *powers])
+        error = 2 * max([stated_error, *powers, *(10.0**-count for count in counts)])
+        error *= 10 if _MANTISSA.search(statement) else 1
         return Precision(digit_count, 0, error, error)
     if powers or re.search(r"(?i)\berror\b", statement):
         return Precision(digit_count)
     if digit_count:
         return Precision(digit_count, 0, 0.0, max(10.0 ** (1 - digit_count), _MIN_PRINTED_ERROR))
-    requests = list(_PLACE_REQUEST.finditer(statement))
-    counts = {_parse_count(request["count"]) for request in requests}
     # Several counts belong to different numbers, and one place only asks for a decimal point.
     if len(counts) != 1 or (count := counts.pop()) < 2:
         return Precision()
     is_minimum = all(request["minimum"] or request["accuracy"] for request in requests)
     # Rounding is part of the task, unless the expected outputs omit it.
     has_equal, has_more = (
-        any(re.search(rf"\.\d{{{count}}}{end}", each) for each in outputs) for end in (r"\b", r"\d")
+        any(re.search(rf"\.\d{{{count}}}{end}", each) for each in outputs)
+        # Padding and a float's error are no further digits.
+        for end in (r"\b", r"(?!9{6})0{0,5}[1-9]")
     )
     error = max(10.0**-count, _MIN_PRINTED_ERROR)
     return Precision(0, count if is_minimum or (has_more and not has_equal) else 0, error, error)

@@ -37,8 +37,10 @@ class Readers:
     @contextlib.contextmanager
     def open_stream(self, worker_id: int) -> Iterator[None]:
         reader = self._readers.get(worker_id) or _Reader()
-        if self._free_stream_count == 0 or reader.stream_count == MAX_STREAMS_PER_WORKER:
+        if reader.stream_count == MAX_STREAMS_PER_WORKER:
             raise RefusedError(Reason.RATE_LIMITED, "too many streams")
+        if self._free_stream_count == 0:
+            raise RefusedError(Reason.UNAVAILABLE, "too many streams")
         self._readers[worker_id] = reader
         self._free_stream_count -= 1
         reader.stream_count += 1

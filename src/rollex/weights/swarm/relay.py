@@ -35,7 +35,7 @@ from rollex.weights.swarm.server import (
     RELAY_VIA_PREFIX,
     ChunkServer,
 )
-from rollex.weights.swarm.transport import HttpTransport
+from rollex.weights.swarm.transport import HttpTransport, ShareExceededError
 
 logger = logging.getLogger(__name__)
 
@@ -93,7 +93,7 @@ class FailoverSource(ChunkSource):
             except RollexError as error:
                 if not chunks:
                     return
-                if source is sources[-1]:
+                if source is sources[-1] or isinstance(error, ShareExceededError):
                     raise
                 self._demote_source(source, error)
 
@@ -110,6 +110,8 @@ class FailoverSource(ChunkSource):
             except asyncio.CancelledError:
                 if (duration_s := time.monotonic() - started_at) >= SLOW_UPSTREAM_DURATION_S:
                     self._demote_source(source, UnavailableError(f"no reply in {duration_s:.1f} s"))
+                raise
+            except ShareExceededError:
                 raise
             except RefusedError as error:
                 # That is an answer, but a gateway of another cell or run may give another.

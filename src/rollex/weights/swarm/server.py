@@ -8,7 +8,7 @@ from contextlib import aclosing
 from aiohttp import web
 from prometheus_client import Counter
 
-from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
+from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, RollexError
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.chunks import ChunkCache
 from rollex.weights.cache.sources import MIN_RUN_BYTES
@@ -86,6 +86,8 @@ class ChunkServer:
                 index = await self._fetch_index(index_digest, worker_id)
                 return await self._send_content(request, worker_id, index_digest, index)
         except RefusedError as error:
+            if error.reason is Reason.RATE_LIMITED and _is_relayed(request):
+                raise web.HTTPTooManyRequests(headers=_UNCACHEABLE, text=error.detail) from error
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE, text=error.detail) from error
 
     async def _authorize_request(
@@ -129,9 +131,8 @@ class ChunkServer:
             body = encode_index(index)
             byte_count, stream = len(body), _stream_body(body)
         file_size = index.size + len(index.digests) + _MAX_INDEX_HEADER_BYTES
-        is_relayed = any(RELAY_VIA_PREFIX in via for via in request.headers.getall("Via", ()))
         charge = self._readers.charge_bytes(
-            worker_id, index_digest, byte_count, file_size, is_relayed
+            worker_id, index_digest, byte_count, file_size, _is_relayed(request)
         )
         async with charge as is_excess:
             priority = Priority.BULK if is_excess else priority
@@ -196,6 +197,10 @@ class ChunkServer:
 
 async def _stream_body(body: bytes) -> AsyncGenerator[Bytes, None]:
     yield body
+
+
+def _is_relayed(request: web.Request) -> bool:
+    return any(RELAY_VIA_PREFIX in via for via in request.headers.getall("Via", ()))
 
 
 def get_token(request: web.Request) -> str:

@@ -131,7 +131,8 @@ class SwarmSource:
         self._forwarder.set_manifest(manifest)
         self._uploader.start_version()
         newest = self._catalog.newest_delta
-        if self._transfer and newest and newest != previous and self.network.upload_bytes_per_s:
+        is_downloading = self._transfer or self._index_timeout
+        if is_downloading and newest and newest != previous and self.network.upload_bytes_per_s:
             self._send_request(swarm.GrantRequest(newest.file.index_digest, is_forwarded=True))
         if self._transfer and self._transfer.index_digest not in self._catalog.artifacts:
             self._abort_transfer(_create_unlisted_error(self._transfer.index_digest))

@@ -23,6 +23,10 @@ class RelayCycleError(UnavailableError):
     """The upstream is itself waiting for this request, so it says nothing about the token."""
 
 
+class ShareExceededError(UnavailableError):
+    """A sound server has refused a relay's request because of the worker whose token it had."""
+
+
 class HttpTransport:
     """An HTTP client that uses the proxy of `find_proxy`.
 
@@ -85,6 +89,8 @@ class HttpTransport:
                     raise RefusedError(Reason.UNAUTHENTICATED, f"GET {url} returned status 403")
                 if response.status == HTTPStatus.LOOP_DETECTED:
                     raise RelayCycleError(f"GET {url} has passed that relay before")
+                if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+                    raise ShareExceededError(f"GET {url} exceeds its worker's share")
                 if response.status != web.HTTPOk.status_code:
                     raise UnavailableError(f"GET {url} returned status {response.status}")
                 self._open_responses.add(response)
