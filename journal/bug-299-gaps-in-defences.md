@@ -6,6 +6,20 @@
 
 **Cause.** Each defence was traded against honest workers' throughput; the threat model has the figures.
 
-**Fix to try.** Measure a withholder that ages out, prefer addresses with a known key, count refused bytes against the worker, and audit samples that cannot be compared at a higher rate.
+**Tried on the real programs.** No attempt stopped training. The first four rows are the `smoke` workload with 100 machines, steps of 3 s and no faults, on two busy cores, so each run was void for its scheduling delay.
+The gain is the reward that the misbehaving machines' reissued tasks added, over all 4,400 to 5,500 tasks. The report's `reward_bias` also has sampling noise, and was 0.001 and 0.007 in two runs of the first row.
+
+| Attempt | Result |
+|---|---|
+| 7 machines return each lease with reward 0 as failed | A gain of 0.0038 |
+| They return 35% of those, to stay under the throttle | 0.0037 |
+| They let each such lease age out (a patched worker) | 0.0051, and 0.011 with another seed |
+| 8 machines run `exhaust_all` and `malformed` | 0.0015, and no starved step |
+| One key holds 64 leases, and reveals refused payloads of 131 kB through two gateway processes for 90 s | 261 reached the ledger, or two for each of its 133 leases; 483 further commits were refused before any upload. An honest worker delivered 27,037 samples, against 21,526 without that key |
+
+So letting leases age out gains up to three times the 0.004 that the threat model gave for withholding, which now has both figures. A machine with one slot loses about three leases in a version window anyway, so the limit of three hardly binds it.
+
+ATTEMPT
+The group comparison's two gaps were not run. A forger with the true weights evades the comparison by generating its first tokens honestly, and the bound on forgeries assumes no comparison. Floods from many addresses need more than a few keys.
 
 **Expected failures.** `tests/unit/learner/test_group_comparison_gaps.py`, which 0.7.0 had deleted. The other parts have no test yet.
