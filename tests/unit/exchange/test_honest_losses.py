@@ -29,10 +29,10 @@ def create_throttled_worker():
     return harness, volunteer
 
 
-def test_worker_whose_leases_age_out_keeps_three():
+def test_worker_whose_leases_age_out_keeps_one():
     harness, volunteer = create_throttled_worker()
     grant = volunteer.request_grant(16)
-    assert (len(grant.leases), grant.wait_reason) == (3, WaitReason.THROTTLED)
+    assert (len(grant.leases), grant.wait_reason) == (1, WaitReason.THROTTLED)
     check_invariants(harness.state)
 
 
@@ -44,7 +44,8 @@ def test_it_is_paused_once_it_returns_a_lease():
 
 def test_it_is_paused_once_nearly_all_of_its_leases_age_out():
     harness, volunteer = create_throttled_worker()
-    assert [age_out_leases(harness, volunteer, 16) for _ in range(6)][-1] == 0
+    lost_counts = [age_out_leases(harness, volunteer, 16) for _ in range(16)]
+    assert sum(lost_counts[: lost_counts.index(0)]) <= 15
 
 
 @pytest.mark.parametrize(("delivered_count", "expected_count"), [(0, 2), (5, 5), (40, 16)])

@@ -258,7 +258,7 @@ def test_expired_samples_count_as_lost_only_if_revealed_in_their_last_step(
         volunteer.submit(lease)
     harness.publish(3 - reveal_lag)
     harness.advance_time()
-    assert len(volunteer.request_grant(8).leases) == (3 if is_throttled else 8)
+    assert len(volunteer.request_grant(8).leases) == (1 if is_throttled else 8)
 
 
 @pytest.mark.parametrize("slot_count", [1, 2, 16])

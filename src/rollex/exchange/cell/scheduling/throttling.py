@@ -16,8 +16,9 @@ _DELIVERIES_PER_LOSS = 3
 _OUTAGE_LOSS_RATE = 0.12
 _MIN_FLEET_WINDOW = 256
 # A slow machine, or one with old weights, ages out through no fault of its own. Each such lease
-# takes a whole version window, so this limit bounds a withholder as a pause does.
-_AGE_OUT_LEASE_LIMIT = 3
+# takes a whole version window, so this limit bounds a withholder as a pause does. With 3 it gained
+# up to 2.6 times as much: journal/bug-299-gaps-in-defences.md.
+_AGE_OUT_LEASE_LIMIT = 1
 _HOARDING_LOSS_RATE = 0.75
 _MAX_THROTTLE_LEVEL = 10
 _MAX_PAUSE_MS = 600_000
