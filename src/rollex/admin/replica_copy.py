@@ -93,9 +93,19 @@ async def copy_newest_replica(
     The copy includes the entries after the node's commit index, which may have been acknowledged.
     """
     loaded = {index: await _load_replica(ledger, cell_id, index) for index in node_indexes}
-    positions = {
-        i: Log(each.snapshot, each.entries).last_position for i, (each, _) in loaded.items()
-    }
+    logs = {index: Log(each.snapshot, each.entries) for index, (each, _) in loaded.items()}
+    indexes_by_ledger: dict[int, list[int]] = {}
+    for index, (durable, _) in loaded.items():
+        # A leader may replace an uncommitted first entry, and a pending restore has no ID yet.
+        if logs[index].ledger_id and (durable.commit_index or durable.snapshot.index):
+            indexes_by_ledger.setdefault(logs[index].ledger_id, []).append(index)
+    if len(indexes_by_ledger) > 1:
+        raise RollexError(
+            f"nodes {' and '.join(map(str, indexes_by_ledger.values()))} have the logs of "
+            "different ledgers, as after a restore or a start on unmounted volumes, so neither "
+            "is the newer one; stop all nodes but those of the ledger to recover"
+        )
+    positions = {index: log.last_position for index, log in logs.items()}
     if not any(position.log_index for position in positions.values()):
         return None
     node_index = max(positions, key=positions.__getitem__)

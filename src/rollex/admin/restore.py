@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from rollex.admin.backup_file import read_backup
-from rollex.admin.checkpoint_record import adopt_recorded_checkpoints
+from rollex.admin.checkpoint_record import adopt_recorded_checkpoints, mark_copied_records_as_used
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.cluster.clients import Clients
 from rollex.cluster.config.credentials import load_cell_id
@@ -114,6 +114,8 @@ async def _write_node_directory(
         _write_replica(partial_directory, config, exchange)
         partial_directory.rename(directory)
         Disk().sync_directory(directory.parent)
+        if config.cell_index == 0:
+            mark_copied_records_as_used(config)
     except OSError as error:
         raise RollexError(f"cannot restore {path} to {directory}: {error}") from error
     finally:
