@@ -8,6 +8,7 @@ from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.roles import build_store_marker
+from rollex.ledger.client.replica_protocol import WITNESS_REASON
 from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.queries import GetCellUpdate, ListCellsAhead
 from tests.integration.cluster.test_cell_operations import wait_for_cell
@@ -26,7 +27,7 @@ async def copy_root_disks(cluster, directory, *, is_rollback):
     server_names = ["gateway-0", "verifier-0"]
     for name in server_names + names:
         await cluster.stop_process(name)
-    # After a reboot, and without the servers' files, nothing shows that all three disks are old.
+    # After a reboot, and without the servers' files, only the operator can vouch for the disks.
     pattern = f"witness-{load_cell_id(cluster.config).hex()}.bin"
     for path in [*cluster.config.data_directory.rglob(pattern)] if is_rollback else ():
         path.unlink()
@@ -41,6 +42,17 @@ async def copy_root_disks(cluster, directory, *, is_rollback):
             paths.reverse()
         shutil.copytree(*paths)
         cluster.start_process(name)
+
+    async def trust_disks():
+        return any(node and node.role == "leader" for node in await cluster.ledger.trust_disks())
+
+    async def is_every_node_waiting():
+        nodes = await cluster.ledger.get_node_statuses()
+        return all(node and node.waiting_reason == WITNESS_REASON for node in nodes)
+
+    if is_rollback:
+        await poll_until(is_every_node_waiting)
+        await poll_until(trust_disks)
     await cluster.wait_for_quorum()
 
 
