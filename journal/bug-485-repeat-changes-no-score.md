@@ -7,6 +7,7 @@
 **Cause.** A repeat changed its sample only through a vote for a ban, and neither result can ban.
 
 **Fix.** If two hosts agree on another score, an unsealed sample takes it, and leaves its claim, which has the old reward. If two find its episode impossible, it is rejected. Now 0 of 20 are trained on with that reward.
+On real processes, with a lenient host and two standbys, 73 of 73 and 85 of 85 false claims were trained on as the reward before, and 1 of 81 and 1 of 76 after.
 
 **Rejected.** Holding the sample from the first contradiction. One faulty standby of a cell with two hosts would then have nearly every sample dropped. Nor do timeouts correct a score: two slow standbys would give correct programs 0.
 
