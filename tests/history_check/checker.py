@@ -49,6 +49,7 @@ CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
 UNREACHABLE_CELL_S = CELL_TIMEOUT_S + 60
 # Such a report counts only during an injected fault, or this long after one.
 RECONNECTION_S = 15.0
+FAULTS_WITHOUT_LINK_LOSS = "verifier_fault", "restart_loop", "clock_jump", "worker_disk_full"
 # A suspended move resumes within this time after its cause has ended.
 MOVE_RESUMPTION_S = 5.0
 MAX_SUSPENSION_COUNT = 3
@@ -200,8 +201,12 @@ class History:
     def follows_abandonment(self, at_time):
         return any(event["started_at"] < at_time for event in self.events["abandonment"])
 
-    def is_near_fault(self, at_time, grace_s):
-        return any(f["started_at"] < at_time < f["time"] + grace_s for f in self.events["fault"])
+    def is_near_fault(self, at_time, grace_s, ignored_prefixes=()):
+        return any(
+            fault["started_at"] < at_time < fault["time"] + grace_s
+            and not fault["description"].startswith(ignored_prefixes)
+            for fault in self.events["fault"]
+        )
 
     def was_faulty(self, host, start, end):
         """Whether a fault made the verifier `host` return wrong results between the times."""
@@ -389,7 +394,8 @@ class History:
         intervals += [
             (event["time"], event["time"] + UNREACHABLE_CELL_S)
             for event in self.events["cell_unreachable"]
-            if event["cell"] == cell_index and self.is_near_fault(event["time"], RECONNECTION_S)
+            if event["cell"] == cell_index
+            and self.is_near_fault(event["time"], RECONNECTION_S, FAULTS_WITHOUT_LINK_LOSS)
         ]
         changes = self.events["restore"] + self.events["new_run"]
         intervals += [(event["invoked_at"], event["time"]) for event in changes]

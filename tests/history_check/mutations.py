@@ -595,8 +595,8 @@ class MutationBuilder:
 
     def plant_suspension_for_a_reachable_cell(self):
         removed, added = self.add_move(0, 4)
-        added = [event for event in added if event["kind"] != "fault"]
-        # Only the last admission, 70 s after the last fault, is left for the report to excuse.
+        added = [e | {"description": "clock_jump"} if e["kind"] == "fault" else e for e in added]
+        # Only the last admission, 70 s after any loss of a link, is left for the report to excuse.
         added = [e for e in added if e["kind"] != "welcome" or e["time"] > self.end_time + 60]
         report = self.create_event("cell_unreachable", self.end_time + 65, cell=1)
         return "C7", removed, [*added, report]
