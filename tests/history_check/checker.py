@@ -1353,6 +1353,13 @@ class Run:
         else:
             self.report_violation("P2d", f"stale {reveal} {description} at {at_time}")
 
+    def is_lost_with_cell(self, refusal):
+        return any(
+            event["cell"] == (refusal["sample_id"] or 0) // SAMPLE_IDS_PER_CELL
+            and event["time"] < refusal["time"]
+            for event in self.history.events["abandonment"]
+        )
+
     def check_acknowledgements(self):
         self.counts["acknowledged"] += len(self.acknowledged_at)
         self.counts["repeated_acks"] += len(self.events["acknowledged"]) - len(self.acknowledged_at)
@@ -1374,6 +1381,10 @@ class Run:
             is_expected = event["reason"] in ("wrong_weights", "unknown_lease")
             if is_expected and event["sample_id"] in unreserved_ids:
                 self.counts["refusals_of_unreserved_reveals"] += 1
+                continue
+            # The shipped worker sends its outbox to the cell that admits it next.
+            if event["reason"] == "unknown_lease" and self.is_lost_with_cell(event):
+                self.counts["refused_leases_of_abandoned_cells"] += 1
                 continue
             is_retry = self.acknowledged_at.get(event["sample_id"], math.inf) < event["time"]
             if is_retry and event["reason"] not in retryable:

@@ -5,7 +5,8 @@ Each is a key of its counts. It imports nothing from rollex.
 
 EXCEPTIONS = {
     "acknowledged_during_run_change": "P1a: acknowledged after the last read of their run",
-    "samples_of_abandoned_cells": "P1a, P3d, O36, W7: acknowledged, and lost with their cell",
+    "samples_of_abandoned_cells": "P1a, P3d, O36, W7: their records are lost with their cell",
+    "refused_leases_of_abandoned_cells": "G7, L2: another cell does not know the lease",
     "versions_off_the_lineage": "P3b: published, and then recomputed with other bits",
     "unmeasured_replays": "P3d: a wrong replay after `cell abandon`, which no client measures",
     "failed_verdicts_near_a_lift": "P4c: a lift may have pardoned the sample",
