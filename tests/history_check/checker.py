@@ -786,7 +786,7 @@ class Run:
             group_id, count, mean = sample["group"]
             can_wait = all(step - version != trainer["max_lag"] for version, _ in segments)
             parts[group_id][step, batch["index"], count, mean].append((sample["reward"], can_wait))
-        inherited_ids = {
+        inherited_ids = self.inherited_group_ids = {
             s["group"][0] for k, (_, s, _) in self.trained.items() if k not in self.seals
         }
         check_baselines(self, inherited_ids)

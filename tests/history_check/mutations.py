@@ -396,7 +396,11 @@ class MutationBuilder:
         return "R19", *self.replace_event(batch, samples=samples)
 
     def plant_wrong_baseline_of_split_group(self):
-        batch, _, sample = next(s for s in self.run.seals.values() if s[2]["group"][1] == 2)
+        batch, _, sample = next(
+            seal
+            for seal in self.run.seals.values()
+            if seal[2]["group"][1] == 2 and seal[2]["group"][0] not in self.run.inherited_group_ids
+        )
         count, total = count_group_rewards(sample)
         return self.replace_baseline(batch, sample, (count, (total + 1) % 3))
 
@@ -406,6 +410,7 @@ class MutationBuilder:
             seal
             for seal in self.run.seals.values()
             if seal[2]["baseline"][0] - seal[2]["baseline"][3] == 2 < seal[2]["group"][1] - 1
+            and seal[2]["group"][0] not in self.run.inherited_group_ids
         )
         return self.replace_baseline(batch, sample, count_group_rewards(sample))
 
