@@ -11,8 +11,8 @@
 
 [Restart checks](restart-checks.md) has the options that were rejected, and what remains unchecked.
 
-**Open.** Without `confirm_weights`, a restore that loses fewer than about ten steps, or a few layers, passes. The client sees only the next version, and an honest step may also undo its predecessors. One case of `test_first_version_after_a_restart_must_continue_the_latest` is expected to fail.
+**Open.** Without `confirm_weights`, a restore that loses fewer than about ten steps, or a few layers, passes. So can one that goes far behind the oldest snapshot, and any while no earlier version is stored. The client sees only the next version, and an honest step may also undo its predecessors. One case of `test_first_version_after_a_restart_must_continue_the_latest` is expected to fail.
 
-**Cost.** A kill can replay one more step. A deferred checkpoint in bytes that was held is uploaded inside the next `publish_version`. An inexact replay downloads up to two more versions, and an unconfirmed restart one, or three if it is suspect. A deliberate reset in a launch's first step needs `confirm_weights` or `run.unchecked_replay_version`. Each external checkpoint takes one more query.
+**Cost.** A kill can replay one more step. A deferred checkpoint in bytes that was held is uploaded inside the next `publish_version`. An inexact replay downloads up to two more versions, and an unconfirmed restart two, or four if it is suspect. A deliberate reset in a launch's first step needs `confirm_weights` or `run.unchecked_replay_version`. Each external checkpoint takes one more query.
 
 **Tests.** tests/integration/learner/test_restart_checks.py. The tests of inexact replay in test_deferred_checkpoints.py recomputed version 1 as 101; they now differ in one element.

@@ -37,7 +37,8 @@ distilgpt2, Adam at 1e-6, four sequences of 16 random tokens with random advanta
 | With the checkpoint of 16 steps earlier | | | | **0.94, 11** |
 | Of 8 steps earlier | | | | 0.43, 5.7 |
 
-The limits are 0.45 and 2.5, which refuse the bold cells.
+The limits are 0.6 and 2.5, which refuse the bold cells. Without momentum, a step of 1,000 times the length retraced 0.48 on average in 1,000 draws of that model's gradients, and at most 0.54, so the first limit, 0.45, [refused sound trainers](bug-468-long-step-refused.md).
+A return to a much older version also tends to a half if the steps have no common direction, so the share is measured from the oldest snapshot too.
 
 ## A deferred checkpoint of live state
 

@@ -19,6 +19,7 @@ from rollex import (
     finish_checkpoint,
 )
 from rollex.learner.distances import measure_distance
+from rollex.protocol.errors import Reason
 from rollex.protocol.manifests import list_snapshots
 from rollex.protocol.queries import GetRun
 from rollex.protocol.settings import RetentionSettings
@@ -222,7 +223,7 @@ async def publish_array(harness, values):
         (70, 0, True),
         (70, 1, True),
         (70, 8, True),
-        (70, 1000, False),
+        (70, 1000, True),
         (55, 1, False),
         (30, 1, False),
         (0, 1, False),
@@ -241,6 +242,16 @@ async def test_first_version_after_a_restart_must_continue_the_latest(
     with contextlib.suppress(RefusedError):
         await publish_array(harness, values[restored_version] + step)
     assert await get_versions(harness) == (70 + is_accepted,) * 2
+
+
+async def test_restart_without_an_earlier_version_says_that_it_is_unchecked(monkeypatch, caplog):
+    harness = await create_harness()
+    await publish_values(harness, range(1, 13), b"checkpoint")
+    await harness.restart_learner()
+    missing = mock.AsyncMock(side_effect=RefusedError(Reason.NOT_FOUND, "no route"))
+    monkeypatch.setattr("rollex.learner.continuity.fetch_weights", missing)
+    await publish_values(harness, [13])
+    assert "version 13 is published unchecked" in caplog.text
 
 
 async def test_oscillating_trainer_may_undo_its_training_after_a_restart():
