@@ -6,10 +6,7 @@ from rollex.consensus.log import Entry, Snapshot
 
 
 class Record(Struct, frozen=True, array_like=True):
-    """One atomic update: `entries` replace the log from `first_index` on.
-
-    Its last field is a boolean, whose byte is never 0, since trailing zeros show a torn write.
-    """
+    """One atomic update: `entries` replace the log from `first_index` on."""
 
     term: int
     voted_for: int | None
@@ -18,13 +15,15 @@ class Record(Struct, frozen=True, array_like=True):
     entries: list[Entry]
     commit_index: int = 0
     has_lost_data: bool = False
+    # Whether a witness has ever reported to this node, and whether an independent one has.
+    has_witness: bool = False
+    has_independent_witness: bool = False
     # The highest that the node has seen, by node index. Empty while all are 0.
     replacement_counts: tuple[int, ...] = ()
     # The ledger time of the latest commit point that an independent witness has had on its disk.
     witnessed_time_ms: int = 0
-    # Whether a witness has ever reported to this node, and whether an independent one has.
-    has_witness: bool = False
-    has_independent_witness: bool = False
+    # A record must not end with a zero byte, which would look like a torn write.
+    terminator: bool = False
 
 
 class Write(Struct, frozen=True):

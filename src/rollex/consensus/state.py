@@ -147,10 +147,10 @@ class State:
             entries,
             self.known_commit_index,
             self.has_lost_data,
-            self.replacement_counts,
-            self.witnessed_time_ms,
             self.has_witness,
             self.has_independent_witness,
+            self.replacement_counts,
+            self.witnessed_time_ms,
         )
         write = Write(record, self._unwritten_chunks, self.is_voter, log.ledger_id)
         self._written_index = self._pending_durable_index = log.last_index

@@ -86,7 +86,10 @@ async def test_barrier_under_load_keeps_every_acknowledged_command_until_it_is_c
         for writer in writers:
             writer.cancel()
         await asyncio.wait(writers)
-        assert set(invite_ids) <= {x.invite_id for x in await cluster.ledger.query(ListInvites())}
+        invites = []
+        while page := await cluster.ledger.query(ListInvites(len(invites))):
+            invites += page
+        assert set(invite_ids) <= {invite.invite_id for invite in invites}
         assert await train_steps(cluster.config_path, 1)
         await prepare_upgrade(cluster)
         assert read_prepared_state(cluster, 0).root.version == 2

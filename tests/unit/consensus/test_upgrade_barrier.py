@@ -5,6 +5,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from rollex.consensus.durability import Record
 from rollex.consensus.log import Entry, Snapshot
 from rollex.storage import write_ahead_log
 from rollex.storage.upgrade_barrier import derive_ledger_id, needs_upgrade_barrier
@@ -79,3 +80,11 @@ def test_format_rises_only_with_the_first_command_or_snapshot(tmp_path, write):
     state = load_state(tmp_path)
     assert (state.snapshot, state.is_current) == (write.record.snapshot, True)
     assert [entry for entry in state.entries if entry.command] == write.record.entries
+
+
+@pytest.mark.parametrize("flags", [[False], [False, True, True]])
+def test_record_without_the_later_fields_decodes(flags):
+    data = msgspec.msgpack.encode([1, None, SNAPSHOT, 4, [], 3, *flags])
+    record = msgspec.msgpack.decode(data, type=Record)
+    assert record == Record(1, None, SNAPSHOT, 4, [], 3, *flags)
+    assert record.has_independent_witness == flags[-1]
