@@ -17,7 +17,7 @@
 **The first fix caused three bugs,** which an independent model tester of it found.
 
 - A busy relay accepted 50 connections a second, as a gateway does to protect its sessions, and 309 of 600 new workers timed out on it. A relay now starts up to 512 per turn.
-- The refusal was status 503, so the relay left a sound gateway for a hung one. It is now 429, for which a relay keeps its upstream. A relay behind that relay sees only a broken stream, and tries its next upstream as after any failure.
+- The refusal was status 503, so the relay left a sound gateway for a hung one. It is now 429, for which a relay keeps its upstream. A relay passes that status on to another relay, which asks again after a stream that broke while it was delivering.
 - A joining worker offered to forward a new delta only once it had its snapshot's index, which now takes time. A test showed that, and I wrongly added a wait to the test. The worker now offers meanwhile too, and the test is as it was.
 
 **Options not taken.** Capping the priority by the kind of file would slow reserved joins, which read snapshots as `u=0`. Weighing workers instead of priorities in the pacer would let a thousand workers that catch up starve the forwarders. Only the grant knows a stream's true priority, and a 0.7.0 worker does not show it to a gateway.

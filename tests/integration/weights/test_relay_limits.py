@@ -144,21 +144,32 @@ async def test_relay_bounds_its_idle_connections(monkeypatch, unused_tcp_port):
         await wait_until(lambda: any(each.at_eof() or each.exception() for each in readers))
 
 
-async def test_refusal_of_one_key_demotes_no_upstream(chain):
+@pytest.mark.parametrize("cached_count", [None, 0, 1, 2], ids=str)
+async def test_refusal_of_one_key_demotes_no_upstream(chain, cached_count):
+    """With a count, the upstream is a relay that has that many of the index and the first chunk."""
     digest = chain.artifacts[0].file.index_digest
     index = await chain.source.fetch_index(digest)
-    async with open_swarm(chain, WeightServiceOptions()) as swarm:
-        token = swarm.service.create_token(0)
+    async with (
+        open_swarm(chain, WeightServiceOptions()) as swarm,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        url, (token, other_token) = swarm.url, map(swarm.service.create_token, range(2))
         for _ in range(3):
-            await fetch_path(swarm.url, f"{digest.hex()}/chunks/0-{index.chunk_count}", token)
+            await fetch_path(url, f"{digest.hex()}/chunks/0-{index.chunk_count}", token)
+        if cached_count is not None:
+            relay = RelayService(RelayOptions(upstream_urls=[url], cache_bytes=10**7))
+            stack.push_async_callback(relay.aclose)
+            url = await stack.enter_async_context(serve_routes(relay.create_routes()))
+            for content in ["index", "chunks/0-1"][:cached_count]:
+                assert await fetch_path(url, f"{digest.hex()}/{content}", other_token)
         transport = HttpTransport(get_headers=lambda: {"Via": "1.1 rollex-nginx"})
-        other = Mock(side_effect=AssertionError("the relay left a sound upstream"))
-        other = Mock(fetch_index=other, stream_chunks=other)
-        source = FailoverSource([HttpSource(transport, swarm.url, lambda _: token), other])
-        try:
+        stack.push_async_callback(transport.close)
+        fail = Mock(side_effect=AssertionError("the relay left a sound upstream"))
+        other = Mock(fetch_index=fail, stream_chunks=fail)
+        source = FailoverSource([HttpSource(transport, url, lambda _: token), other])
+        if not cached_count:
             with pytest.raises(UnavailableError):
                 await source.fetch_index(digest)
-            with pytest.raises(UnavailableError):
-                await anext(source.stream_chunks(digest, index, range(1), Priority.FORWARDED))
-        finally:
-            await transport.close()
+        with pytest.raises(UnavailableError):
+            async for _ in source.stream_chunks(digest, index, range(2), Priority.FORWARDED):
+                pass

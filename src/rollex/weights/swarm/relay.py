@@ -6,6 +6,7 @@ It asks its upstream whether a worker's token is valid, and fetches with that to
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import re
 import secrets
@@ -82,20 +83,26 @@ class FailoverSource(ChunkSource):
         self, index_digest: bytes, index: FileIndex, chunks: range, priority: Priority
     ) -> AsyncGenerator[Bytes, None]:
         sources = list(self._sources)
-        for source in sources:
+        while True:
+            source, received_at = sources[0], -math.inf
             stream = source.stream_chunks(index_digest, index, chunks, priority)
             try:
                 async with contextlib.aclosing(stream):
                     async for data in stream:
                         chunks = chunks[index.count_chunks(len(data)) :]
                         yield data
+                        received_at = time.monotonic()
                 return
             except RollexError as error:
                 if not chunks:
                     return
-                if source is sources[-1] or isinstance(error, ShareExceededError):
+                # A relay can give the reason for a broken stream only to the next request.
+                has_just_sent = time.monotonic() - received_at < SLOW_UPSTREAM_DURATION_S
+                if has_just_sent and isinstance(error, UnavailableError):
+                    continue
+                if len(sources) == 1 or isinstance(error, ShareExceededError):
                     raise
-                self._demote_source(source, error)
+                self._demote_source(sources.pop(0), error)
 
     async def _call_any(
         self, call: Callable[[HttpSource], Awaitable[T]], timeout_s: float | None = None

@@ -18,6 +18,7 @@ from rollex.weights.swarm.http_source import PATH_PREFIX
 from rollex.weights.swarm.pacing import Write
 from rollex.weights.swarm.readers import Readers
 from rollex.weights.swarm.tokens import parse_worker_id
+from rollex.weights.swarm.transport import ShareExceededError
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +86,8 @@ class ChunkServer:
             with self._readers.open_stream(worker_id):
                 index = await self._fetch_index(index_digest, worker_id)
                 return await self._send_content(request, worker_id, index_digest, index)
+        except ShareExceededError as error:
+            raise web.HTTPTooManyRequests(headers=_UNCACHEABLE) from error
         except RefusedError as error:
             if error.reason is Reason.RATE_LIMITED and _is_relayed(request):
                 raise web.HTTPTooManyRequests(headers=_UNCACHEABLE, text=error.detail) from error
@@ -110,6 +113,8 @@ class ChunkServer:
             return await self._source.fetch_index(index_digest, worker_id)
         except (RefusedError, CorruptDataError) as error:
             raise web.HTTPNotFound(headers=_UNCACHEABLE, text="unknown file") from error
+        except ShareExceededError:
+            raise
         except RollexError as error:
             logger.debug("index %s is unavailable: %s", index_digest.hex(), error)
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE) from error
@@ -170,10 +175,15 @@ class ChunkServer:
                     if (timeout.when() or 0) < loop.time() + STREAM_TIMEOUT_S:
                         timeout.reschedule(loop.time() + 2 * STREAM_TIMEOUT_S)
 
-                await response.prepare(request)
+                # Another relay must be able to get the status of an upstream's refusal.
+                if not _is_relayed(request):
+                    await response.prepare(request)
                 async for data in stream:
+                    await response.prepare(request)
                     await self._send_body(write, data, priority)
         except (RollexError, OSError) as error:
+            if isinstance(error, ShareExceededError) and not response.prepared:
+                raise
             # The body is shorter than its Content-Length, so no cache stores it.
             logger.debug("stream of %s ended early: %r", request.path, error)
             if request.transport is not None:
