@@ -30,7 +30,7 @@ demo-tools: .venv/huggingface-installed
 
 # Each process gets one test at a time, in the order that tests/conftest.py sets.
 test: .venv/dev-installed
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist load --maxschedchunk 1 $(ARGS)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist load --maxschedchunk 1 $(ARGS)
 
 lint: .venv/dev-installed
 	$(BIN)/ruff check .
