@@ -48,6 +48,9 @@ _WRITE_INTERVALS_PER_COMMAND = 2
 _EFFICIENT_PAYLOAD_COUNT = 24
 _EFFICIENT_OPERATION_COUNT = 128
 _CONCURRENT_WRITES, _CONCURRENT_REVEAL_COMMANDS = 16, 8
+# Beyond this latency, writes are spaced so that slots stay free. After a burst of small ones,
+# reveals would otherwise wait for a slot, which the intake budget takes for a backlog.
+_MAX_UNSPACED_LATENCY_S, _MAX_WRITE_SPACING_S = 1.0, 0.4
 _MAX_PAYLOADS_PER_WRITE = 256
 _MIN_BYTES_PER_WRITE, _MAX_BYTES_PER_WRITE = 32 * 1024, 512 * 1024
 # Writes shrink until they take this long. On a slow link, the concurrent ones then complete at
@@ -212,8 +215,10 @@ class IntakeQueue:
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
         latency_s = self.store_calls.get_latency_s()
         self._write_interval.record_write(len(reveals), time.monotonic(), latency_s)
-        self._reveals.interval_s = self._write_interval.duration_s
-        self._operations.interval_s = _WRITE_INTERVALS_PER_COMMAND * self._reveals.interval_s
+        interval_s = self._write_interval.duration_s
+        self._operations.interval_s = _WRITE_INTERVALS_PER_COMMAND * interval_s
+        spacing_s = 2 * (latency_s - _MAX_UNSPACED_LATENCY_S) / _CONCURRENT_WRITES
+        self._reveals.interval_s = max(interval_s, min(spacing_s, _MAX_WRITE_SPACING_S))
         while reveals:
             count = _count_fitting_reveals(reveals, self._write_limit_bytes)
             await self._write_slots.acquire()

@@ -11,6 +11,7 @@ from rollex.protocol.operations import IntakeStage
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import check_invariants
 from tests.support.intake_overload import Worker, run_cell
+from tests.support.known_issues import mark_known_issue
 
 CAPACITY, LEASE_S, STEP_S = 100, 4, 6
 SHARED_STAGES = {
@@ -169,6 +170,29 @@ def test_latency_is_not_taken_for_a_queue(stage):
         assert result.p99_s < 2
         assert result.status.slow_stage is None
         assert all(worker.tracker.wait_reason is None for worker in cell.workers)
+
+
+@pytest.mark.parametrize(
+    ("ledger_latency_ms", "min_rate"),
+    [(10, 110), pytest.param(2500, 35, marks=mark_known_issue("the jump starts a budget"))],
+)
+def test_long_write_latency_does_not_cut_the_leases(ledger_latency_ms, min_rate):
+    """A slow log idles each slot during its next lease's request, which allows 55 a second."""
+    with run_cell(130, 3, 10, gateway_count=1, slot_count=2) as cell:
+        cell.run_for(20)
+        cell.stages[IntakeStage.STORES].latency_ms = 2500
+        cell.stages[IntakeStage.LEDGER].latency_ms = ledger_latency_ms
+        cell.run_for(30)
+        assert len(cell.run_for(20).latencies_s) >= 20 * min_rate
+
+
+def test_budget_ends_although_a_long_write_latency_varies():
+    with run_cell(60, 3, 10, gateway_count=1, slot_count=2) as cell:
+        cell.run_for(10)
+        for latency_ms in [3500, 3500, 1500] * 25:
+            cell.stages[IntakeStage.STORES].latency_ms = latency_ms
+            cell.run_for(4)
+        assert len(cell.run_for(12).latencies_s) >= 12 * 50
 
 
 def test_delay_that_samples_do_not_cause_does_not_stop_the_leases():
