@@ -20,8 +20,6 @@ _APPLY_DELAY_SMOOTHING_MS = 400
 _MAX_LATENCY_MS, _LATENCY_TRIAL_MS = 700, 120_000
 # Congestion starts the budget once it has lasted this long while samples were acknowledged.
 _START_AFTER_MS = 2000
-# When the stores' latency rises, reveals wait for about that long, which congestion must outlast.
-_MAX_TRANSIENT_MS = 6000
 _STALL_TIMEOUT_MS = 2000
 # A queue that lasts for this share of a step is a standing one, and not a publication's burst.
 _STANDING_STEP_SHARE, _MAX_STANDING_MS = 0.5, 15_000
@@ -116,10 +114,7 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     budget.peak_capacity_per_ms *= max(0.0, 1 - elapsed_ms / _CAPACITY_MEMORY_MS)
     if budget.max_sample_id is None:
         budget.peak_capacity_per_ms = max(budget.peak_capacity_per_ms, budget.samples_per_ms)
-        is_transient = budget.stage is IntakeStage.STORES and budget.congested_ms < min(
-            budget.latency_ms, _MAX_TRANSIENT_MS
-        )
-        if budget.congested_ms < _START_AFTER_MS or is_transient:
+        if budget.congested_ms < _START_AFTER_MS:
             return
         budget.max_sample_id = float(state.last_sample_id)
         budget.capacity_per_ms = budget.samples_per_ms
