@@ -227,7 +227,9 @@ async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path, cell
     assert result.observations.history.clock_error_s > 0
     [kill] = result.observations.history.get_records(records.Fault)
     assert kill.disabled_nodes == list(range(kill.disabled_nodes[0], 3 * cell_count, 3))
-    assert {seal.rank for seal in result.observations.history.get_records(records.Seal)} == {0, 1}
+    seals = result.observations.history.get_records(records.Seal)
+    assert {seal.rank for seal in seals} == {0, 1}
+    assert any(seal.sample_ids and seal.invoked_at > kill.invoked_at for seal in seals)
     assert {
         "ledger-2",
         "gateway-0",
