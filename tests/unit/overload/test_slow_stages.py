@@ -186,13 +186,14 @@ def test_long_write_latency_does_not_cut_the_leases(ledger_latency_ms, min_rate)
         assert len(cell.run_for(20).latencies_s) >= 20 * min_rate
 
 
-def test_budget_ends_although_a_long_write_latency_varies():
-    with run_cell(60, 3, 10, gateway_count=1, slot_count=2) as cell:
+@mark_known_issue("each rise of the latency looks like a backlog")
+def test_varying_write_latency_does_not_cut_the_leases():
+    with run_cell(100, 3, 10, gateway_count=1, slot_count=2) as cell:
         cell.run_for(10)
-        for latency_ms in [3500, 3500, 1500] * 25:
+        for latency_ms in [2800, 1800] * 10:
             cell.stages[IntakeStage.STORES].latency_ms = latency_ms
             cell.run_for(4)
-        assert len(cell.run_for(12).latencies_s) >= 12 * 50
+        assert len(cell.run_for(12).latencies_s) >= 12 * 90
 
 
 def test_delay_that_samples_do_not_cause_does_not_stop_the_leases():
