@@ -26,7 +26,7 @@
 | Y15 | Commands that need only cell 0 | Text: for a silent cell they warn, and go on |
 | Y16 | What a standby takes | Text: one description, in the architecture |
 | Y17 | `duplicate` | Text: the state is a volunteer's check, and the refusal a lost race |
-| Y18 | 56 or 167 bytes a sample | Text: 56 is the record. 167 is the growth of a whole directory in a short run, in which its packs' garbage also grows |
+| Y18 | 56 or 167 bytes a sample | Text: the record has 56 bytes with synthetic values, and had 59 over 20,000 samples of a real cluster. 167 is the growth of a whole directory in a short run, which includes the garbage in its packs |
 | Y19 | A cell's load | Text: 3,000 a second is the plan with slack, and not the limit |
 | Y20 | 10 or 19 forgeries; 0.091 or 0.095 | Text: the first are for audits of 8% and 5%, and the second differ by sampling error |
 | Y21 | What ends the wait after two lost disks | Text: putting one back does too. Code: 204 |

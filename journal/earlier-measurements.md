@@ -48,3 +48,42 @@ is 0.17 and token efficiency is 0.647. That run started no spare audit in a samp
 - Oversupply's control, with 30 s steps and groups of 8, was void: a fill of 0.501, a mean token lag of 1.37, and a yield of long samples of 0.963.
 - `saturate` on 0.6.0, with its shipped worker as the load, gave 10,034, 10,717 and 10,865 samples/s on 10.9 to 11.4 cores, with a p99 of 493 to 1,218 ms. 0.7.0 gave 1.3 times that, against a target of 3.
 - The `huggingface` worker delivered 1.8 to 2.2 times the tokens of 0.4.0 in three runs, in 5.3 to 5.6 GB of memory instead of 8.6 to 9.1.
+
+## Forgers, on 0.7.0
+
+From `rollex bench forgery`, as [the threat model](../docs/reference/threat-model.md#forgers) describes it. Its present figures are from f963be68, with the rule of [bug 244](bug-244-samples-skip-audits.md).
+
+| Forger | rollex | Without the screen | Uniform 8% | Reduction |
+|---|---|---|---|---|
+| Pastes the answer into a wrong sample | 0.02 ± 0.02 | 9.2 ± 1.8 | 10.7 ± 1.4 | Over 100 |
+| Replaces a wrong sample with a whole solution | 0.07 ± 0.04 | 10.3 ± 1.5 | 10.6 ± 1.5 | Over 100 |
+| Submits the best of 8 seeds | 0.12 ± 0.05 | 10.9 ± 1.5 | 8.4 ± 1.5 | 72 |
+| Alters one token | 0 | 11.3 ± 1.6 | 6.9 ± 1.4 | Over 100 |
+| Lowers every log-probability by 0.3 | 0 | 0.15 ± 0.06 | 8.6 ± 1.5 | Over 100 |
+| Uses weights 8 versions old | 0.12 ± 0.05 | 0.22 ± 0.08 | 4.8 ± 0.8 | 41 |
+| Pastes solutions that were nearly drawn, and raises their log-probabilities to pass the screen | 0.27 ± 0.09 | 0.15 ± 0.06 | 6.2 ± 0.8 † | 23 |
+| Reveals up to 64 pasted solutions at once | 0.23 ± 0.07 | 5.8 ± 0.9 † | 3.6 ± 0.5 † | 15 |
+| **Total of these 480 forgers** (`forged_sample_reduction`) | **49** | **2,876** | **3,589** | **73** |
+| Uses weights one version old | 0.35 ± 0.11 | 0.53 ± 0.15 | 10.8 ± 1.8 | 31 |
+| Multiplies log-probabilities by 1.1 | 0.32 ± 0.08 | 0.28 ± 0.12 | 6.7 ± 1.4 | 21 |
+| Rounds the weights to 7 bits | 0.23 ± 0.09 | 0.50 ± 0.11 | 8.4 ± 1.6 | 36 |
+| Multiplies only log-probabilities that its group is unlikely to share | 1.6 ± 0.2 | 7.8 ± 1.1 † | 8.1 ± 1.1 † | 5.2 |
+| Pastes solutions that lost by under 0.2 nats, with true log-probabilities | **4.1 ± 0.5** † | 5.6 ± 0.6 † | 5.7 ± 0.6 † | **1.4** |
+
+† A lower bound: the run ended before 90% of these forgers were caught, because they forge rarely or were on standby.
+
+No honest worker was banned. rollex withheld 1.7% of samples although they were honest, and 0.3% of all samples
+expired; without the screen, 0.1% and 0.02%. These figures are from 0.7.0. Since a withheld sample also holds its worker's later ones, one shorter run (`--experiment forgers --seed-count 1 --steps 40`) has 1.9% expired instead of 0.6%, and 30 forgeries trained on instead of 80. The uniform column has rollex's bans and exclusions too, and differs
+only in which samples are drawn.
+
+The table above is for groups of 8. The group comparison has fewer members to compare in smaller ones. From another run of each,
+with `--experiment forgers --group-size N`, and `--baseline problem_set` below 8; no honest worker was banned:
+
+| Group size | 8 | 4 | 2 |
+|---|---|---|---|
+| `forged_sample_reduction` | 72 | 50 | 37 |
+| Trained on per forger that raises its log-probabilities to pass the screen | 0.18 | 0.38 | 0.82 |
+| Per forger that uses weights one version old | 0.38 | 0.27 | 0.87 |
+
+On 0.6.0, `--experiment segments` banned 47 of 48 forgers, after 8.8 ± 1.4 samples each were trained on.
+Without gradual trust, `exhaustion` with 20 machines, batches of 16 to 84 and 4 verifier slots kept 97%, 99% and 101% of the honest goodput in three seeds.
