@@ -53,7 +53,7 @@ class RacingWorker(Worker):
         try:
             async with asyncio.timeout(5):
                 self.socket = await self.http_session.ws_connect(
-                    f"{url}/v3/session", timeout=timeout
+                    f"{url}/v3/session", timeout=timeout, ssl=self.tls_context
                 )
                 if not await self.perform_handshake() or self.run_id != run_id:
                     return
