@@ -7,6 +7,7 @@
 **Cause.** The limit was 45%, but any long step without momentum retraces half. Only Adam had been measured. A backup holds only the route to its newest version, so there may be no earlier one to compare with.
 
 **Fix.** The limit is 60%, [from measurements](restart-checks.md#a-restart-that-replays-nothing), and the oldest snapshot is compared too. A check that cannot be made logs a warning; that case remains part of 218.
+A reviewer of the tests noticed that this let unrelated weights pass, which undo about half. So a change of half the weights' magnitude is refused whatever it undoes.
 
 **Cost.** Unrelated weights, which also retrace half, now pass. An unconfirmed restart downloads one more snapshot.
 

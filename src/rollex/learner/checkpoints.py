@@ -17,7 +17,12 @@ from typing import BinaryIO, TypeVar
 from blake3 import blake3
 
 from rollex.learner.batches import ExternalCheckpoint
-from rollex.learner.uncommitted import delete_record, sync_path, uncommitted_paths
+from rollex.learner.uncommitted import (
+    delete_nested_records,
+    delete_record,
+    sync_path,
+    uncommitted_paths,
+)
 from rollex.protocol.errors import ConfigError, CorruptDataError
 
 # Has the digest of each other file in a directory checkpoint. Its own digest is the checkpoint's.
@@ -114,6 +119,7 @@ def finish_checkpoint(path: Path | str) -> ExternalCheckpoint:
     hashed_path = path
     if path.is_dir():
         hashed_path = path / MANIFEST_NAME
+        delete_nested_records(path)
         members = sorted(set(path.rglob("*")) - {hashed_path})
         if link := next(filter(Path.is_symlink, members), None):
             raise ConfigError(f"{link} is a symbolic link; a checkpoint must contain its files")

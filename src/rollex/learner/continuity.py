@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 _WINDOW_STEP_COUNT = 16
 # A long step in a new direction undoes half of any earlier change, give or take its noise.
 _MAX_UNDONE_SHARE = 0.6
+# Of the weights' magnitude. Such a change replaces the model, as a new random initialization does.
+_UNRELATED_DISTANCE = 0.5
 # Of the window's longest step. An optimizer that oscillates undoes its change with normal steps.
 _MAX_LENGTH_RATIO = 2.5
 _UNCHECKED_MESSAGE = "version %d is published unchecked (%s); call confirm_weights after a restart"
@@ -36,7 +38,7 @@ async def measure_weights_distance(reference: Weights, *others: Weights) -> floa
 async def check_continuity(
     source: BlobSource, manifest: Manifest, base: Weights, weights: Weights
 ) -> None:
-    """Refuse `weights` if they undo the recent training of `base` in one unusually long step."""
+    """Refuse `weights` if one unusually long step undoes the training of `base`, or replaces it."""
     length = await measure_weights_distance(base, weights)
     if not MAX_EXPORT_DISTANCE < length < math.inf:
         return
@@ -51,7 +53,7 @@ async def check_continuity(
         logger.warning(_UNCHECKED_MESSAGE, weights.version, "no earlier version is stored")
         return
     start_version, undone_share = max(shares.items(), key=operator.itemgetter(1))
-    if undone_share <= _MAX_UNDONE_SHARE:
+    if undone_share <= _MAX_UNDONE_SHARE and length < _UNRELATED_DISTANCE:
         return
     sizes = {
         artifact.version: artifact.file.size

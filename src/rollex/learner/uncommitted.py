@@ -64,6 +64,12 @@ def delete_record(uri: Path | str) -> None:
         _get_record_path(uri).unlink()
 
 
+def delete_nested_records(directory: Path) -> None:
+    """The paths within a checkpoint are its parts, and their records must not be."""
+    for record_path in list(directory.rglob(f"*{_RECORD_SUFFIX}")):
+        record_path.unlink(missing_ok=True)
+
+
 def list_superseded_uris(committed_uri: str, committed: Origin) -> list[str]:
     """Return the paths beside a committed checkpoint that earlier sessions of its run left.
 

@@ -14,10 +14,12 @@ from msgspec.structs import replace
 
 from rollex import (
     RefusedError,
+    TrainerState,
     connect_learner,
     create_checkpoint_path,
     delete_checkpoints,
     finish_checkpoint,
+    verify_checkpoint,
 )
 from rollex.learner.uncommitted import uncommitted_paths
 from tests.integration.learner.test_deferred_checkpoints import create_harness
@@ -170,3 +172,13 @@ async def test_path_that_may_be_the_only_copy_is_never_released(tmp_path, case):
 
     await harness.restart_learner()
     assert not await publish_checkpoint(harness, save_checkpoint(directory))
+
+
+async def test_checkpoint_directory_with_a_created_path_verifies_after_its_commit(tmp_path):
+    harness = await create_harness()
+    with create_checkpoint_path(tmp_path) as shard_path:
+        shard_path.write_bytes(b"shard")
+    assert uncommitted_paths.unclaimed_uris
+    checkpoint = finish_checkpoint(tmp_path)
+    await harness.learner.publish_version(TrainerState(build_trainer_state(1).weights, checkpoint))
+    assert verify_checkpoint(checkpoint) == tmp_path
