@@ -2,8 +2,6 @@
 
 import random
 
-from msgspec.structs import replace
-
 from rollex.protocol import commands as c
 from tests.random_commands.liveness import ConfiguredHistory
 from tests.random_commands.sound_actors import Profile, SoundActors, Worker
@@ -40,7 +38,15 @@ class ReconnectingWorker(Worker):
 class AttackedActors(SoundActors):
     """Every check of the key of `add_hostile_key` has the same outcome, which is not a pass."""
 
-    hostile = None
+    hostile, has_throttled_worker = None, False
+
+    def run_round(self):
+        super().run_round()
+        self.has_throttled_worker |= any(
+            each.cell.workers[each.worker_id].throttle_level
+            for each in self.workers
+            if each is not self.hostile and each.worker_id is not None
+        )
 
     def add_hostile_key(self, rng):
         self.outcome = rng.choice([c.Outcome.ERROR, c.Outcome.DOUBTFUL, c.Outcome.FAIL])
@@ -66,11 +72,7 @@ class AttackedActors(SoundActors):
 def run_steps(seed, is_attacked):
     """Return the actors, and the estimates of their cell after the last step."""
     history = ConfiguredHistory(seed, 0)
-    settings = history.create_final_settings()
-    if settings.max_lag <= 1:
-        # A step that ends early makes running leases stale, with or without the key.
-        settings = replace(settings, max_batch_samples=settings.min_batch_samples)
-    actors = AttackedActors(history, settings)
+    actors = AttackedActors(history, history.create_final_settings())
     honest, training_ms = [*actors.workers], actors.profile.sample_ms
     for _ in range(WARM_STEP_COUNT):
         actors.train_step(training_ms)
@@ -78,7 +80,6 @@ def run_steps(seed, is_attacked):
         actors.add_hostile_key(random.Random(f"hostile {seed}"))
     duration_ms = sum(actors.train_step(training_ms) for _ in range(STEP_COUNT))
     cell = honest[0].cell
-    actors.has_throttled_worker = any(cell.workers[x.worker_id].throttle_level for x in honest)
     return actors, {
         "duration_ms": duration_ms,
         "step_duration_ms": cell.scheduling.step_duration_ms,
@@ -93,7 +94,8 @@ def run_steps(seed, is_attacked):
 def check_hostile_key(seed):
     (control, expected), (attacked, actual) = run_steps(seed, False), run_steps(seed, True)
     assert attacked.raise_count == control.raise_count, "the key had the learner refused"
-    assert attacked.has_throttled_worker <= control.has_throttled_worker, "the key throttled others"
+    assert not control.has_throttled_worker, "an honest worker is throttled without the key"
+    assert not attacked.has_throttled_worker, "the key throttled others"
     for name, max_ratio in MAX_RATIOS.items():
         ratio = actual[name] / expected[name]
         assert 1 / max_ratio <= ratio <= max_ratio, f"{name} changed by the factor {ratio:.2f}"
