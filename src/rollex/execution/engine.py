@@ -14,7 +14,13 @@ from rollex.environments.interface import Environment, Score
 from rollex.environments.references import expand_problem
 from rollex.execution.batch import ContinuousBatch, SingleStepDecoder
 from rollex.execution.decode_loop import DECODE_CALL_S
-from rollex.execution.episodes import Episode, build_request, check_consent, generate_episodes
+from rollex.execution.episodes import (
+    TIMEOUT_SUFFIX,
+    Episode,
+    build_request,
+    check_consent,
+    generate_episodes,
+)
 from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit, build_failure
 from rollex.policies.interface import (
     Agreement,
@@ -186,7 +192,8 @@ class Engine:
                 episode = Episode(self.policy, job.problem.tool, *self._build_requests([job]))
                 if difference := episode.find_difference(generation):
                     detail = f"the episode is irreproducible: {difference}"
-                    return Failure(detail, is_impossible=True)
+                    is_provisional = difference.endswith(TIMEOUT_SUFFIX)
+                    return Failure(detail, is_impossible=True, is_provisional=is_provisional)
             elif generation.observations:
                 detail = "the sample has observations, but its problem has no tool"
                 return Failure(detail, is_impossible=True)

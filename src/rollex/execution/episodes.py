@@ -17,6 +17,9 @@ from rollex.protocol.reasoning import find_last_delimiter
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.seeds import PositionSeeds
 
+# Ends a difference in whether a call has an output. A call that times out has none.
+TIMEOUT_SUFFIX = ", perhaps because of a timeout"
+
 
 class Continuation(NamedTuple):
     """What follows a turn: an observation's token IDs, or else the end of the episode."""
@@ -72,10 +75,13 @@ class Episode:
                 )
                 expected = earlier if earlier.token_ids == reported_ids else expected
             if expected.token_ids != reported_ids:
-                return f"the tool gives another output after turn {len(turns)}"
+                suffix = TIMEOUT_SUFFIX if None in (expected.token_ids, reported_ids) else ""
+                return f"the tool gives another output after turn {len(turns)}{suffix}"
             length += len(expected.token_ids or ())
-        if reported.finish_reason != expected.finish_reason:
-            return f"finish_reason is {reported.finish_reason}; expected {expected.finish_reason}"
+        if (reason := reported.finish_reason) != expected.finish_reason:
+            # An output that does not fit ends the episode with LENGTH, and a timeout with STOP.
+            suffix = TIMEOUT_SUFFIX if turn_length else ""
+            return f"finish_reason is {reason}; expected {expected.finish_reason}{suffix}"
         return None
 
     def find_inherited_delimiter(self, generation: Generation) -> str:

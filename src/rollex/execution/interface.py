@@ -57,7 +57,7 @@ class Failure(Struct, frozen=True, tag=True):
     # A machine with more memory may succeed.
     exceeds_memory: bool = False
     has_timed_out: bool = False
-    # The timeout was shorter than the one that the plug-in is promised.
+    # The timeout was shorter than the plug-in is promised, or a tool's may have caused it.
     is_provisional: bool = False
 
 

@@ -97,30 +97,41 @@ def test_repeats_follow_their_budget(is_audit, passes_per_s, expected_count):
     assert count == 1200 if expected_count == 1200 else 0.75 < count / expected_count < 1.25
 
 
-@pytest.mark.parametrize(("standby_hosts", "expected_count"), [("b", 40), ("", 2)])
-def test_repeats_of_long_audits_fill_the_slots_of_standbys_only(standby_hosts, expected_count):
+@pytest.mark.parametrize(
+    ("standby_hosts", "busy_count", "expected_count"), [("b", 0, 40), ("", 0, 40), ("", 40, 2)]
+)
+def test_repeats_of_long_audits_fill_standbys_and_free_slots(
+    standby_hosts, busy_count, expected_count
+):
     scenario = Scenario(True, "ab", standby_hosts=standby_hosts)
-    scenario.poll_checks(SECOND, capacity=40)
+    for _ in range(busy_count):
+        scenario.submit_sample()
+    assert len(scenario.poll_checks(SECOND, 0, busy_count, capacity=40).audits) == busy_count
     scenario.verification.audit_latency_ms = 6000.0
-    interval_ms = repeats._compute_budget_interval_ms(scenario.verification, True)
+    interval_ms = repeats._compute_budget_interval_ms(scenario.verification, True, FIRST)
     assert 6000 / interval_ms == expected_count
 
 
 @pytest.mark.parametrize("is_claimed", [False, True])
 @pytest.mark.parametrize(
-    ("outcome", "detail", "expected_rewards"),
-    [(PASS, "scored", [0.0]), (PASS, "timeout", [1.0]), (DOUBTFUL, "", [])],
+    ("outcome", "detail", "certainty", "expected_rewards"),
+    [
+        (PASS, "scored", Certainty.VARIABLE, [0.0]),
+        (PASS, "timeout", Certainty.VARIABLE, [1.0]),
+        (DOUBTFUL, "", Certainty.REPRODUCIBLE, []),
+        (DOUBTFUL, "timeout", Certainty.VARIABLE, [1.0]),
+    ],
 )
 @pytest.mark.parametrize("repeated", [False], indirect=True)
 def test_two_hosts_correct_a_score_that_cannot_ban(
-    repeated, outcome, detail, expected_rewards, is_claimed
+    repeated, outcome, detail, certainty, expected_rewards, is_claimed
 ):
     sample_id = repeated.sample.sample_id
     claimed_ids = repeated.claim_samples()[0] if is_claimed else []
     for host in (SECOND, THIRD):
         assert repeated.sample_state in (SampleState.VERIFIED, SampleState.CLAIMED)
         assert repeated.take_samples(host)
-        verdict = Verdict(sample_id, False, outcome, 0.0, detail, certainty=Certainty.VARIABLE)
+        verdict = Verdict(sample_id, False, outcome, 0.0, detail, certainty=certainty)
         repeated.apply(ReportVerdicts(host, get_verifier_id(host), [verdict]))
         check_invariants(repeated.state)
     # The learner has the first host's reward in its claim.

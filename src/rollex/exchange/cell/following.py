@@ -7,8 +7,8 @@ from rollex.exchange.cell.batches.history import record_history
 from rollex.exchange.cell.batches.seals import resolve_batches
 from rollex.exchange.cell.batches.signal_gaps import end_signal_step
 from rollex.exchange.cell.batches.state import OpenStep
-from rollex.exchange.cell.scheduling.age_outs import update_age_out_cutoff
 from rollex.exchange.cell.scheduling.admission import update_pace
+from rollex.exchange.cell.scheduling.age_outs import update_age_out_cutoff
 from rollex.exchange.cell.scheduling.deadlines import scan_deadlines
 from rollex.exchange.cell.scheduling.leases import expire_context_only_samples
 from rollex.exchange.cell.scheduling.losses import decay_worker_errors

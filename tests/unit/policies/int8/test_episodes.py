@@ -98,8 +98,20 @@ def test_continued_false_output_passes_the_audit_and_fails_the_rescore(setup, to
         payload = encode_generation(generation)
         assert engine.verify_payloads(versions[0], [job], [payload])[0].agreement == "match"
         failure = engine.score_payload(job, payload)
-        assert failure.is_impossible
+        assert failure.is_impossible and not failure.is_provisional
         assert "another output after turn 1" in failure.detail
+
+
+@pytest.mark.parametrize("is_worker_slow", [False, True])
+def test_difference_from_a_tool_timeout_is_provisional(setup, tool, monkeypatch, is_worker_slow):
+    engine, versions, generations = setup
+    indexes = [index for index, each in enumerate(generations) if each.observations]
+    monkeypatch.setattr(tool, "answer_turn", lambda prompt, turns: None)
+    if is_worker_slow:
+        generations = engine.generate_tokens(versions[0], JOBS)
+        monkeypatch.delattr(tool, "answer_turn")
+    failures = [engine.score_payload(JOBS[i], encode_generation(generations[i])) for i in indexes]
+    assert failures and all(each.is_impossible and each.is_provisional for each in failures)
 
 
 def test_rescore_derives_the_turns(setup):

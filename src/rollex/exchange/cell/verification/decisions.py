@@ -128,6 +128,11 @@ def is_provisional_error(vote: Vote) -> bool:
     return vote.outcome is _ERROR and vote.certainty is Certainty.VARIABLE
 
 
+def is_reproducible_doubt(vote: Vote) -> bool:
+    """Any other doubt may come from a tool's timeout, on this host or on the worker."""
+    return vote.outcome is Outcome.DOUBTFUL and vote.certainty is Certainty.REPRODUCIBLE
+
+
 def is_subjective_score(vote: Vote) -> bool:
     return vote.outcome is _PASS and vote.certainty is Certainty.SUBJECTIVE
 

@@ -18,7 +18,8 @@ REPEAT_RATES = 1 / 64, 1 / 16
 # By `is_audit`. A cell repeats every pass up to one in each interval, and beyond that as many.
 # A repeat takes the applier about 25 us.
 _BUDGET_INTERVALS_MS = 2, 10
-# Long audits have a longer interval, so that repeats occupy the standbys' slots, or this many.
+# Long audits have a longer interval, so that repeats occupy the standbys' slots and other hosts'
+# free ones, or this many.
 _MIN_BUDGET_SLOT_COUNT = 2
 # By `is_audit`. The share is 1 until the repeats are this many intervals ahead of the clock, and at
 # its floor when they are twice as many ahead.
@@ -44,7 +45,7 @@ def start_repeats(
         draws = [check.audit_draw * _DRAW_SCALE % 1.0 for _, check, _ in passed]
     queues = verification.queues[is_audit].items()
     queued_count = sum(len(queue) for key, queue in queues if key.kind is AuditKind.REPEAT)
-    interval_ms = _compute_budget_interval_ms(verification, is_audit)
+    interval_ms = _compute_budget_interval_ms(verification, is_audit, host)
     debt_ms = max(0, verification.repeat_debt_end_ms[is_audit] - time_ms)
     rate, burst_count = REPEAT_RATES[is_audit], _BUDGET_BURST_COUNTS[is_audit]
     free_count = max(0, _MAX_QUEUED_COUNTS[is_audit] - queued_count)
@@ -74,13 +75,15 @@ def start_repeats(
             update_queue(state, is_audit, sample_id, repeat)
 
 
-def _compute_budget_interval_ms(verification: VerificationState, is_audit: bool) -> int:
+def _compute_budget_interval_ms(verification: VerificationState, is_audit: bool, host: str) -> int:
     if not is_audit:
         return _BUDGET_INTERVALS_MS[False]
     slot_count = sum(
         verifier.audit_capacity
-        for verifier in verification.list_verifiers(True)
         if verification.voters[verifier.host].is_standby
+        else max(0, verifier.audit_capacity - len(verifier.assignments[True].assigned_at_ms))
+        for verifier in verification.list_verifiers(True)
+        if verifier.host != host
     )
     interval_ms = verification.audit_latency_ms / max(_MIN_BUDGET_SLOT_COUNT, slot_count)
     return max(_BUDGET_INTERVALS_MS[True], int(interval_ms))

@@ -27,6 +27,7 @@ from rollex.exchange.cell.verification.decisions import (
     expire_votes,
     is_claim_confirmed,
     is_provisional_error,
+    is_reproducible_doubt,
     is_subjective_score,
     list_voted_hosts,
     renew_vote,
@@ -312,8 +313,7 @@ def _is_pass_refuted(repeat: Check, decision: Vote | NoDecision) -> bool:
         agreeing = [vote for vote in repeat.votes if are_equal_results(vote, decision)]
         is_timeout = any(vote.detail == _TIMEOUT_STATUS for vote in agreeing)
         return not (is_timeout or are_equal_results(repeat.votes[0], decision))
-    doubt_count = sum(vote.outcome is Outcome.DOUBTFUL for vote in repeat.votes)
-    return decision is NoDecision.UNDECIDED and doubt_count > 1
+    return decision is NoDecision.UNDECIDED and sum(map(is_reproducible_doubt, repeat.votes)) > 1
 
 
 def _withdraw_pass(state: CellState, sample_id: int, repeat: Check) -> None:
