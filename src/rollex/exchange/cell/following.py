@@ -8,7 +8,6 @@ from rollex.exchange.cell.batches.seals import resolve_batches
 from rollex.exchange.cell.batches.signal_gaps import end_signal_step
 from rollex.exchange.cell.batches.state import OpenStep
 from rollex.exchange.cell.scheduling.admission import update_pace
-from rollex.exchange.cell.scheduling.age_outs import update_age_out_cutoff
 from rollex.exchange.cell.scheduling.deadlines import scan_deadlines
 from rollex.exchange.cell.scheduling.leases import expire_context_only_samples
 from rollex.exchange.cell.scheduling.losses import decay_worker_errors
@@ -96,7 +95,6 @@ def _end_step(state: CellState, view: RootView) -> None:
         decay_worker_errors(state)
     if view.version > 0:
         end_signal_step(state)
-    update_age_out_cutoff(state)
     weights_hash = view.weights_hashes.get(state.version + 1, b"")
     _summarize_step(state, weights_hash, view.metrics if is_next_version else {})
     record_history(state)

@@ -1,7 +1,6 @@
 """Adds consumed samples to the totals of the step, the run, their workers and their accounts."""
 
 from rollex.exchange.cell.accounts import trim_leaderboard
-from rollex.exchange.cell.scheduling.age_outs import record_trained_leases
 from rollex.exchange.cell.scheduling.placement import count_lengths
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.samples import Sample
@@ -31,7 +30,6 @@ def credit_samples(state: CellState, samples: list[Sample]) -> None:
         if total > threshold:
             state.leaderboard[worker.account] = total
     trim_leaderboard(state)
-    record_trained_leases(state, samples)
     count_lengths(state, token_counts, is_trained=True)
     for version in dict.fromkeys(versions):
         lag = state.version - version

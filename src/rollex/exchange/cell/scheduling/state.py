@@ -291,7 +291,3 @@ class SchedulingState(Struct):
     # When a session with a delivery credit last took a reopened task, if one has.
     last_retry_at_ms: int | None = None
     disk_pace: DiskPace = field(default_factory=DiskPace)
-
-    # See `age_outs.py`. The cutoff is None if the previous step had no sample of this cell.
-    last_trained_lease_ms: int = 0
-    age_out_cutoff_ms: int | None = None
