@@ -102,6 +102,8 @@ def test_sample_for_which_its_last_fresh_step_had_no_room_is_no_loss(is_before_c
     for lease in [first, second][: 1 + is_before_claim]:
         volunteer.submit(lease)
     harness.verify_all()
+    # Longer than a sample and its hold, so that the step does not end early.
+    harness.advance_time(3)
     assert len(harness.consume(max_count=1)) == 1
     if not is_before_claim:
         volunteer.submit(second)
@@ -110,3 +112,42 @@ def test_sample_for_which_its_last_fresh_step_had_no_room_is_no_loss(is_before_c
     harness.advance_time()
     assert harness.get_sample_state(second) is SampleState.EXPIRED
     assert bool(harness.state.workers[volunteer.worker_id].loss_rate) != is_before_claim
+
+
+@pytest.mark.parametrize(
+    ("is_revealed", "is_version_newest", "available_s", "is_charged"),
+    [
+        (False, True, 3.5, False),
+        (False, True, 4.5, True),
+        (True, True, 5.5, False),
+        (True, True, 6.5, True),
+        (False, False, 0.5, True),
+        (True, False, 0.5, True),
+    ],
+)
+def test_age_out_is_charged_only_if_its_lease_had_the_usual_time(
+    is_revealed, is_version_newest, available_s, is_charged
+):
+    """A sample takes 4 s, and its hold 2 s."""
+    harness = Harness(verification=VERIFICATION, max_lag=2)
+    volunteer = harness.add_volunteer()
+    first = volunteer.take_lease()
+    harness.advance_time(4)
+    volunteer.submit(first)
+    harness.verify_all()
+    if not is_version_newest:
+        harness.publish()
+        harness.advance_time(1)
+    [lease] = volunteer.request_grant(1, version=0).leases
+    harness.publish(2 - harness.state.version)
+    harness.advance_time(available_s)
+    assert harness.consume(allow_partial=True)
+    if is_revealed:
+        volunteer.submit(lease)
+    harness.publish()
+    harness.advance_time()
+    assert harness.get_sample_state(lease).is_terminal
+    group = harness.state.get_group(lease.task_id)
+    share = harness.state.scheduling.shares[harness.state.workers[volunteer.worker_id].account]
+    assert bool(share.loss_count) == is_charged
+    assert is_charged or not (group.age_outs or group.failure_counts)

@@ -229,6 +229,8 @@ def test_worker_that_takes_no_lease_does_not_delay_each_attempt_of_a_faulty_grou
 def test_lease_that_no_seal_could_take_is_not_lost_by_its_worker(is_leased_before_seal):
     harness, holder, _, _ = create_fleet(1, max_lag=0)
     lease = holder.take_lease() if is_leased_before_seal else None
+    # As long as a sample takes.
+    harness.advance_time(1)
     assert harness.consume(allow_partial=True)
     harness.advance_time()
     lease = lease or holder.take_lease()

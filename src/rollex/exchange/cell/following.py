@@ -99,6 +99,7 @@ def _end_step(state: CellState, view: RootView) -> None:
     _summarize_step(state, weights_hash, view.metrics if is_next_version else {})
     record_history(state)
     state.scheduling.final_seal_at_ms = state.time_ms - view.seal_to_publication_ms
+    state.scheduling.has_final_seal = view.step_sample_count > 0
     state.batches.step.initial_backlog = count_backlog(state)
     state.scheduling.initial_unsealed_count = count_unsealed_samples(state)
     _follow_checkpoint(state, view)

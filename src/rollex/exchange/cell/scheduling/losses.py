@@ -2,6 +2,7 @@
 
 import re
 
+from rollex.exchange.cell.scheduling.age_outs import has_step_ended_early
 from rollex.exchange.cell.scheduling.intake_budget import is_delayed_by_intake
 from rollex.exchange.cell.scheduling.placement import are_samples_long
 from rollex.exchange.cell.scheduling.shares import get_share, get_supply_count
@@ -36,6 +37,8 @@ _NUMBER = re.compile("[0-9]+")
 def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     """Record the loss, and return how many of the task's attempts it uses up."""
     if loss in (LeaseLoss.AGED_OUT, LeaseLoss.OVERDUE) and is_delayed_by_intake(state, sample):
+        return 0.0
+    if loss is LeaseLoss.AGED_OUT and has_step_ended_early(state, sample):
         return 0.0
     worker = state.workers[sample.worker_id]
     share = get_share(state, worker)

@@ -291,3 +291,5 @@ class SchedulingState(Struct):
     # When a session with a delivery credit last took a reopened task, if one has.
     last_retry_at_ms: int | None = None
     disk_pace: DiskPace = field(default_factory=DiskPace)
+    # False if the previous step had no seal. `final_seal_at_ms` is then the time of its end.
+    has_final_seal: bool = False

@@ -1,0 +1,30 @@
+"""An age-out is charged only if its lease had a sample's usual time before the step's last seal.
+
+A worker can shorten that time by leasing on old weights, so any time suffices for such a lease
+(journal/bug-449-short-steps-throttle.md).
+"""
+
+from rollex.exchange.cell.state import CellState
+from rollex.protocol.samples import Sample, SampleState
+
+
+def has_step_ended_early(state: CellState, sample: Sample) -> bool:
+    """Call for a lease that has aged out with the previous step."""
+    scheduling = state.scheduling
+    if not scheduling.has_final_seal:
+        return False
+    available_ms = scheduling.final_seal_at_ms - sample.leased_at_ms
+    usual_ms = scheduling.mean_sample_ms
+    if sample.state >= SampleState.ACKNOWLEDGED:
+        usual_ms += state.verification.audit_latency_ms
+        usual_ms += state.settings.verification.audit_hold_s * 1000
+    return available_ms < usual_ms and _was_version_newest(state, sample)
+
+
+def _was_version_newest(state: CellState, sample: Sample) -> bool:
+    for summary in reversed(state.batches.step_summaries):
+        if summary.version <= sample.version:
+            break
+        if summary.time_ms < sample.leased_at_ms:
+            return False
+    return True
