@@ -13,9 +13,10 @@ from rollex.cluster.roles import create_witness
 from rollex.ledger.client.replica_protocol import BarrierState, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import FenceCommands
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.run import get_release
+from rollex.storage.locks import lock_directory
 
 POLL_INTERVAL_S = 0.2
 _FENCE_TIMEOUT_S = 2.0
@@ -54,7 +55,7 @@ async def open_ledger(config: Config, config_path: Path) -> AsyncIterator[Client
         config.listen_host == LOOPBACK_HOST and (directory / PROCESSES_DIRECTORY_NAME).is_dir()
     )
     async with open_clients(config) as clients:
-        if not is_local or any(await clients.ledger.get_node_statuses()):
+        if not is_local or await _is_running(clients, directory):
             yield clients
             return
     async with _LocalReplicas(directory) as cluster, contextlib.AsyncExitStack() as stack:
@@ -63,6 +64,16 @@ async def open_ledger(config: Config, config_path: Path) -> AsyncIterator[Client
             witness = create_witness(cluster.config.select_cell(index))
             await stack.enter_async_context(witness.run_in_background())
         yield cluster.clients
+
+
+async def _is_running(clients: Clients, directory: Path) -> bool:
+    try:
+        return any(await clients.ledger.get_node_statuses())
+    except RefusedError:
+        # Another program may have taken a port of the stopped cluster.
+        with contextlib.suppress(RollexError), lock_directory(directory):
+            return False
+        raise
 
 
 async def select_ledgers(clients: Clients) -> dict[int, LedgerClient]:

@@ -16,6 +16,7 @@ from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import GetStatus, ListInvites, ListSilentCells
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
+from rollex.transport.addresses import parse_address
 from tests.support.cluster import SYNTHETIC_RUN, open_cluster, run_rollex, start_worker, train_steps
 from tests.support.exchange import hash_text
 from tests.support.scenario import poll_until
@@ -155,6 +156,18 @@ async def test_stopped_local_directory_with_two_cells_needs_one_command(tmp_path
     async with LocalCluster(tmp_path) as cluster:
         await start_worker(cluster, "desktop", "ben")
         assert await train_steps(cluster.config_path, 1)
+
+
+async def test_stopped_local_directory_is_prepared_while_another_program_has_its_port(tmp_path):
+    async def send_http_error(_reader, writer):
+        writer.write(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+
+    async with LocalCluster(tmp_path) as cluster:
+        await cluster.create_invite()
+        address = parse_address(cluster.ledger._nodes[0].address)
+    async with await asyncio.start_server(send_http_error, *address):
+        await prepare_upgrade(cluster)
+    assert read_prepared_state(cluster, 0) == read_prepared_state(cluster, 1)
 
 
 async def test_abandoned_cell_that_is_gone_is_left_out(tmp_path):
