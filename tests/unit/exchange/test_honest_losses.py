@@ -147,7 +147,8 @@ def test_age_out_is_charged_only_if_its_lease_had_the_usual_time(
     harness.publish()
     harness.advance_time()
     assert harness.get_sample_state(lease).is_terminal
-    group = harness.state.get_group(lease.task_id)
     share = harness.state.scheduling.shares[harness.state.workers[volunteer.worker_id].account]
     assert bool(share.loss_count) == is_charged
-    assert is_charged or not (group.age_outs or group.failure_counts)
+    if not is_charged:
+        group = harness.state.get_group(lease.task_id)
+        assert not (group.age_outs or group.failure_counts)
