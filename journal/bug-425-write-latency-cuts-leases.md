@@ -8,18 +8,18 @@
 Fewer leases do not lower such a latency, so the budget fell to its 64 leases, and each further wait lowered its measured capacity.
 
 **Fix.** Beyond a latency of 1 s, writes are spaced so that slots stay free. In the model, a latency of 2.5 s now keeps 130 samples a second, against 11 before.
+And only a backlog of 2 s without a break lowers the measured capacity, or renews the trial of a high latency.
 
-**Open.** A jump of the latency still makes reveals wait once, and if that starts the budget, the rate falls as before. With fsyncs of 1.5 s, one run of two on real processes kept the full rate, and the other had 20 a second.
-In the model, a latency of 4 s, one that alternates between 1.8 and 2.8 s, or 2.5 s in both the stores and the log, leaves 7 to 16 a second.
+**Open.** A jump of the latency still makes reveals wait once, and if that starts the budget, the rate still falls. On real processes, in one run each, fsyncs of 1.5 s kept the full rate, and those of 2.5 s left 27 a second for two minutes. With the spacing alone, one run of two at 1.5 s had 20 a second.
+In the model, of 100 offered, a latency that alternates between 1.8 and 2.8 s leaves 50, and one of 4 s leaves 8 for as long as it lasts.
 
 | Tried | Result |
 |---|---|
 | Spacing from a latency of 0 on | Overloaded stores had a p99 of 2.3 s, against the test's 2 |
-| Congestion of the stores must outlast their latency, up to 6 s (baaacbdf, reverted) | With the next row, the alternating latency keeps its full rate. But a real overload starts the budget later, and two of its tests fail |
-| Only a backlog of 2 s without a break lowers the measured capacity or renews the latency's trial (not committed; it needs a field in `IntakeBudget`) | The alternating latency has 50 of 100 a second, against 12. With fsyncs of 2.5 s, real processes had 27 a second for two minutes, and then rose. The overload tests pass |
+| Congestion of the stores must outlast their latency, up to 6 s (baaacbdf, reverted) | The alternating latency keeps its full rate. But a real overload starts the budget later, and two of its tests fail |
 
-**Fix left to try.** That last row, with the budget's first capacity taken from before the jump.
+**Fix left to try.** Take the budget's first capacity from before the jump, unless the latency then goes on rising.
 
-**Test.** `test_long_write_latency_does_not_cut_the_leases`. **Expected failures:** its second case, and `test_varying_write_latency_does_not_cut_the_leases`.
+**Tests.** `test_long_write_latency_does_not_cut_the_leases` and `test_varying_write_latency_does_not_cut_the_leases`. The second case of each is an expected failure.
 
 **Cost.** While writes take over 1 s, a reveal waits up to 0.4 s longer.

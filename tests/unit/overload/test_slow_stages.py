@@ -186,14 +186,16 @@ def test_long_write_latency_does_not_cut_the_leases(ledger_latency_ms, min_rate)
         assert len(cell.run_for(20).latencies_s) >= 20 * min_rate
 
 
-@mark_known_issue("each rise of the latency looks like a backlog")
-def test_varying_write_latency_does_not_cut_the_leases():
+@pytest.mark.parametrize(
+    "min_rate", [35, pytest.param(90, marks=mark_known_issue("the first rise starts a budget"))]
+)
+def test_varying_write_latency_does_not_cut_the_leases(min_rate):
     with run_cell(100, 3, 10, gateway_count=1, slot_count=2) as cell:
         cell.run_for(10)
         for latency_ms in [2800, 1800] * 10:
             cell.stages[IntakeStage.STORES].latency_ms = latency_ms
             cell.run_for(4)
-        assert len(cell.run_for(12).latencies_s) >= 12 * 90
+        assert len(cell.run_for(12).latencies_s) >= 12 * min_rate
 
 
 def test_delay_that_samples_do_not_cause_does_not_stop_the_leases():

@@ -134,7 +134,7 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     if not delay_ms:
         earned_count *= 1 + _compute_growth(budget, lease_ms)
     elif (is_standing := budget.congested_ms >= standing_ms) or delay_ms > _MAX_BURST_DELAY_MS:
-        if is_standing and has_backlog:
+        if is_standing and budget.backlog_ms >= _START_AFTER_MS:
             if budget.is_recovering:
                 # The earlier rate is still out of reach.
                 budget.peak_capacity_per_ms, budget.is_recovering = 0.0, False
@@ -203,7 +203,9 @@ def _measure_delay(state: CellState, tick: Tick, elapsed_ms: int) -> tuple[int, 
     budget.peak_latency_ms = max(float(budget.latency_ms), decayed_ms)
     has_backlog = max(shared.wait_ms, budget.lag_ms) > _MAX_BACKLOG_MS
     is_slow = budget.latency_ms > _MAX_LATENCY_MS or budget.apply_delay_ms > _MAX_BACKLOG_MS
-    if has_backlog or not is_slow:
+    # At a high latency, single reports show a wait by chance. Only a lasting one proves a queue.
+    budget.backlog_ms = budget.backlog_ms + elapsed_ms if has_backlog else 0
+    if budget.backlog_ms >= _START_AFTER_MS or not is_slow:
         budget.queue_seen_at_ms = state.time_ms
     is_queue = 0 < state.time_ms - budget.queue_seen_at_ms <= _LATENCY_TRIAL_MS
     if not (has_backlog or (is_queue and budget.max_sample_id is not None)):

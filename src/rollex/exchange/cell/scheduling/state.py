@@ -184,6 +184,8 @@ class IntakeBudget(Struct):
     stage_vote_count: int = 0
     # The clock of the checksum rounds. It runs slower than ledger time during an apply delay.
     checksum_time_ms: int = 0
+    # For how long there has been a backlog without a break.
+    backlog_ms: int = 0
 
 
 class DiskPace(Struct):
