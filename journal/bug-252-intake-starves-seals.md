@@ -25,7 +25,7 @@ I had guessed that the window shrank too far. It shrank too slowly.
 | The reproduction, on six cores of a machine with a load of 15 to 110 | Acknowledged a second | Trained on for each acknowledged | Disconnections |
 |---|---|---|---|
 | Before; the last run with the probes | 530, 128, 353 | 0.50, 1.20, 0.00 | 967, 619, 1,059 |
-| After | 543, 774, 508 | 1.52, 1.27, 1.58 | 0 |
+| After | 543, 774, 508, 526, 558 | 1.52, 1.27, 1.58, 1.46, 1.72 | 0 |
 
 The 16,000 leases that were out still arrive, so their acknowledgements take up to 25 s.
 
