@@ -101,6 +101,17 @@ def test_pace_at_the_disk_limit_is_steady_soon_after_the_start_and_after_a_late_
         assert min(counts) >= 0.85 * max(counts) >= CAPACITY * STEP_S
 
 
+def test_outage_that_fills_the_disk_does_not_set_the_later_pace():
+    retention = RetentionSettings(disk_limit_mb=450)
+    with run_cell(2 * CAPACITY, 2, 2, gateway_count=1, retention=retention) as cell:
+        cell.run_for(10)
+        # The lifetime that a long outage of the learner leaves behind.
+        pace = cell.harness.state.scheduling.disk_pace
+        pace.lifetimes_ms, pace.leases_per_ms, pace.is_limited = [1e6], 0.01, True
+        cell.run_for(15)
+        assert len(cell.run_for(10).latencies_s) >= 1.8 * CAPACITY * 10
+
+
 def test_pace_follows_a_raised_disk_limit_before_the_next_checkpoint():
     retention = RetentionSettings(disk_limit_mb=45)
     with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:

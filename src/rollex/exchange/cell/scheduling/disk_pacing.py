@@ -30,7 +30,7 @@ _FREE_SHARE = 0.02
 _LEASE_TIME_COUNT = 64
 # A delayed checkpoint lengthens several lifetimes, so the pace follows the third shortest of these.
 _LIFETIME_COUNT, _LIFETIME_INDEX = 8, 2
-# So little space holds too few leases for a measurement.
+# So little space holds too few leases for a measurement, and needs no pace.
 _MIN_USED_SHARE = 1 / 16
 # The rate follows the size of the space at this interval, since a checkpoint may be far off.
 _RATE_INTERVAL_MS = 1000
@@ -99,9 +99,14 @@ def _estimate_space_count(state: CellState) -> float:
 def _record_lifetime(state: CellState, free_count: float) -> None:
     """Call at a checkpoint, before it has released any space."""
     pace, space_count = state.scheduling.disk_pace, _estimate_space_count(state)
-    if (used_count := space_count - free_count) > max(0.0, _MIN_USED_SHARE * space_count):
-        lifetime_ms = max(1.0, state.time_ms - _estimate_lease_time_ms(state, used_count))
-        pace.lifetimes_ms = [*pace.lifetimes_ms[1 - _LIFETIME_COUNT :], lifetime_ms]
+    if (used_count := space_count - free_count) <= max(0.0, _MIN_USED_SHARE * space_count):
+        pace.lifetimes_ms = []
+        return
+    lifetime_ms = max(1.0, state.time_ms - _estimate_lease_time_ms(state, used_count))
+    if used_count < free_count:
+        # Most of the space is free, so a longer lifetime was that of an outage.
+        pace.lifetimes_ms = [each for each in pace.lifetimes_ms if each <= lifetime_ms]
+    pace.lifetimes_ms = [*pace.lifetimes_ms[1 - _LIFETIME_COUNT :], lifetime_ms]
 
 
 def _compute_rate(state: CellState) -> float:
