@@ -18,7 +18,7 @@ from blake3 import blake3
 
 from rollex.learner.batches import ExternalCheckpoint
 from rollex.learner.uncommitted import (
-    delete_nested_records,
+    RECORD_SUFFIX,
     delete_record,
     sync_path,
     uncommitted_paths,
@@ -119,8 +119,11 @@ def finish_checkpoint(path: Path | str) -> ExternalCheckpoint:
     hashed_path = path
     if path.is_dir():
         hashed_path = path / MANIFEST_NAME
-        delete_nested_records(path)
-        members = sorted(set(path.rglob("*")) - {hashed_path})
+        members = sorted(
+            member
+            for member in set(path.rglob("*")) - {hashed_path}
+            if not _is_temporary(member.relative_to(path))
+        )
         if link := next(filter(Path.is_symlink, members), None):
             raise ConfigError(f"{link} is a symbolic link; a checkpoint must contain its files")
         digests = {
@@ -169,6 +172,12 @@ def delete_checkpoints(uris: Iterable[str]) -> None:
                 shutil.rmtree(path)
         _delete_marker(path)
         delete_record(path)
+
+
+def _is_temporary(member: Path) -> bool:
+    """The marker and the record of a path within a checkpoint are deleted before its commit."""
+    suffixes = (_WRITING_SUFFIX, _ABANDONED_SUFFIX, RECORD_SUFFIX)
+    return any(part.endswith(suffixes) for part in member.parts)
 
 
 def _delete_abandoned_paths(parent: Path) -> None:

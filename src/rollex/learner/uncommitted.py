@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-_RECORD_SUFFIX = ".rollex-uncommitted"
+RECORD_SUFFIX = ".rollex-uncommitted"
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -64,12 +64,6 @@ def delete_record(uri: Path | str) -> None:
         _get_record_path(uri).unlink()
 
 
-def delete_nested_records(directory: Path) -> None:
-    """The paths within a checkpoint are its parts, and their records must not be."""
-    for record_path in list(directory.rglob(f"*{_RECORD_SUFFIX}")):
-        record_path.unlink(missing_ok=True)
-
-
 def list_superseded_uris(committed_uri: str, committed: Origin) -> list[str]:
     """Return the paths beside a committed checkpoint that earlier sessions of its run left.
 
@@ -78,7 +72,7 @@ def list_superseded_uris(committed_uri: str, committed: Origin) -> list[str]:
     """
     uris = []
     with contextlib.suppress(OSError, ValueError):
-        for record_path in Path(committed_uri).parent.glob(f"*{_RECORD_SUFFIX}"):
+        for record_path in Path(committed_uri).parent.glob(f"*{RECORD_SUFFIX}"):
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 record = msgspec.json.decode(record_path.read_bytes(), type=_Record)
                 origin, path = record.origin, record_path.with_suffix("")
@@ -100,7 +94,7 @@ def sync_path(path: Path) -> None:
 
 
 def _get_record_path(uri: Path | str) -> Path:
-    return Path(f"{uri}{_RECORD_SUFFIX}")
+    return Path(f"{uri}{RECORD_SUFFIX}")
 
 
 def _identify_path(path: Path) -> tuple[str, int, int]:

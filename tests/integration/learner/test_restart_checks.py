@@ -245,6 +245,16 @@ async def test_first_version_after_a_restart_must_continue_the_latest(
     assert await get_versions(harness) == (70 + is_accepted,) * 2
 
 
+@mark_known_issue("an average with earlier weights looks like the restore of an older checkpoint")
+async def test_first_version_after_a_restart_may_average_the_recent_weights():
+    harness = await create_harness()
+    values = await publish_random_walk(harness, 70)
+    await harness.restart_learner()
+    with contextlib.suppress(RefusedError):
+        await publish_array(harness, values[20:].mean(axis=0))
+    assert await get_versions(harness) == (71, 71)
+
+
 async def test_restart_without_an_earlier_version_says_that_it_is_unchecked(monkeypatch, caplog):
     harness = await create_harness()
     await publish_values(harness, range(1, 13), b"checkpoint")

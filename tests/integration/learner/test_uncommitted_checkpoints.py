@@ -174,11 +174,18 @@ async def test_path_that_may_be_the_only_copy_is_never_released(tmp_path, case):
     assert not await publish_checkpoint(harness, save_checkpoint(directory))
 
 
-async def test_checkpoint_directory_with_a_created_path_verifies_after_its_commit(tmp_path):
+@pytest.mark.parametrize("is_deferred", [False, True])
+async def test_checkpoint_directory_with_a_created_path_verifies_after_its_commit(
+    tmp_path, is_deferred
+):
+    def save_directory():
+        with create_checkpoint_path(tmp_path) as shard_path:
+            shard_path.write_bytes(b"shard")
+        assert len(list(tmp_path.iterdir())) == 2
+        return finish_checkpoint(tmp_path)
+
     harness = await create_harness()
-    with create_checkpoint_path(tmp_path) as shard_path:
-        shard_path.write_bytes(b"shard")
-    assert uncommitted_paths.unclaimed_uris
-    checkpoint = finish_checkpoint(tmp_path)
+    checkpoint = save_directory if is_deferred else save_directory()
     await harness.learner.publish_version(TrainerState(build_trainer_state(1).weights, checkpoint))
-    assert verify_checkpoint(checkpoint) == tmp_path
+    await harness.learner.wait_for_checkpoint()
+    assert verify_checkpoint((await harness.restart_learner()).checkpoint) == tmp_path

@@ -431,3 +431,17 @@ def test_label_after_its_box_does_not_name_the_next_box():
 def test_variable_in_parentheses_is_no_unit():
     check_rewards(0, "3 (m)", format_boxes("3"), "Simplify m+2m.")
     check_rewards(1, "3 (m)", format_boxes("3"), "A 5-m rope loses 2 m. How long is it?")
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "completion", "prompt"),
+    [
+        (1, "8, 3", r"Width \boxed{3}, length \boxed{8}, so length times width is 24.", SIDES),
+        (0, "2, 3", r"\boxed{p_2=2, p_1=3}", "Find the first and second smallest, respectively."),
+        (1, "5 (cm)", r"\boxed{5}", "A square has 25 cm^2. How long is its side?"),
+        (1, "12 (log cabins)", r"\boxed{12}", "What did they build?"),
+        (0, "6", r"It is \boxed{6}, but this is wrong.", "Find the least one that is not prime."),
+    ],
+)
+def test_wording_rules_leave_similar_texts_alone(expected, reference, completion, prompt):
+    check_rewards(expected, reference, [completion], prompt)

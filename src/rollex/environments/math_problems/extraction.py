@@ -24,7 +24,10 @@ _REJECTION = re.compile(
     (?=[.,;!\n]|\ (?:because|since)\b|\ *\Z)"""
 )
 # In "step 2 is wrong", the box names a part of the prompt, and the words are the answer's reason.
-_ITEM_NOUN = re.compile(r"(?i)\b(?:step|statement|line|equation|claim)[\s$]*(?:\\\( ?)?\Z")
+_ITEM_NOUN = re.compile(r"(?i)\b(?:step|statement|claim)[\s$]*(?:\\\( ?)?\Z")
+_NEXT_WORD = re.compile(
+    r"(?:[ $(]|\\[)\]]){0,8}(?:(?:[a-z]{1,2}|units|for|the|its) \(?){0,3}([a-zA-Z]+)"
+)
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
@@ -193,9 +196,8 @@ def _join_labeled_boxes(text: str, boxes: list[_Mark], labels: Sequence[str]) ->
     """Return the last boxes in the order of `labels` if the text before each has one of them."""
     contents: dict[str, str] = {}
     ends = [0, *(box.end for box in boxes)]
-    # If a label follows the last box, each may belong to the box before it.
-    rest = re.split(r"[.?!]\s", text[ends[-1] : ends[-1] + MAX_ANSWER_LENGTH].lower())[0]
-    if any(label in rest for label in labels):
+    # If a label directly follows the last box, each may belong to the box before it.
+    if (after := _NEXT_WORD.match(text, ends[-1])) and after[1].lower() in labels:
         return ""
     for previous_end, box in list(zip(ends, boxes, strict=False))[-len(labels) :] if labels else ():
         start = max(previous_end, box.start - MAX_ANSWER_LENGTH)

@@ -64,7 +64,8 @@ _NEGATED_REQUEST = re.compile(
     (?: \b(?:not|cannot|never|excluded|undefined|impossible|restrict\w+) | n't )\b"""
 )
 _MISTAKE = re.compile(
-    r"(?i)\b(?:wrong|incorrect|not correct|mistak|error|erroneous|false|invalid|untrue|except)"
+    r"(?i)\b(?:wrong|incorrect|mistak|error|erroneous|false|invalid|untrue|except"
+    r"|not (?:\w+ )?(?:correct|true|valid|right|hold|fit))"
 )
 _PROOF_REQUEST = re.compile(r"(?:[Pp]rove|[Ss]how) that\b")
 _VALUE_REQUEST = re.compile(r"(?i)\b(?:find|determine|compute|calculate|what|how)\b")
@@ -149,7 +150,8 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
             if len(offsets) == len(names):
                 return sorted(names, key=offsets.__getitem__)
     parts = {name: re.split("[_(]", name.removesuffix(")")) for name in names}
-    if _COMPARATIVE.search(request) and not _VALUE_ORDER.search(request):
+    # In "the first and second smallest", the subscripts count as the request does.
+    if _COMPARATIVE.search(request) and not ("first" in request or _VALUE_ORDER.search(request)):
         return None
     if len({(each[0], len(each)) for each in parts.values()}) > 1:
         return None
@@ -163,7 +165,7 @@ def is_exclusion_requested(prompt: str) -> bool:
 
 def mentions_mistake(prompt: str) -> bool:
     """Then a correct answer may be called wrong, as for "Which step is incorrect?"."""
-    return _MISTAKE.search(prompt) is not None or is_exclusion_requested(prompt)
+    return _MISTAKE.search(prompt) is not None
 
 
 def list_item_labels(prompt: str) -> list[str]:

@@ -210,7 +210,7 @@ def _list_parts(source: str, whole: Value, prompt: str) -> list[str]:
         is_one_choice = not re.search(r"^[,^_]|\([A-E]\)", choice[1])
         return list(choice[::-1]) if is_one_choice else []
     if not whole.literal and (match := _LABELED_NUMBER.fullmatch(source)):
-        if re.search(rf"[+*^]{match['label']}\b|\b{match['label']} ?[+*^]", prompt):
+        if re.search(rf"[+*^]{match['label']}\b|\b{match['label']} ?[+*]", prompt):
             return []
         # `107 (ft)` has a unit, and `8 (people)` names what it counts.
         if parse_value(quantity := f"{match['value']} {match['label']}", prompt).unit:

@@ -99,8 +99,10 @@ def parse_unit(phrase: str, context: str, is_text_mode: bool) -> Unit | None:
 def is_counted_noun(phrase: str) -> bool:
     """Whether the words that label a number leave its value as it is."""
     words = phrase.lower().split()
-    has_word = WORD.search(phrase) or re.search(r"\b(?:[A-Z]{2,}s|[kKMGT]B)\b", phrase)
-    if words[0] in _OPERATION_WORDS or _FORMULA_WORD.search(phrase):
+    has_word = WORD.search(_FORMULA_WORD.sub("", phrase)) or re.search(
+        r"\b(?:[A-Z]{2,}s|[kKMGT]B)\b", phrase
+    )
+    if words[0] in _OPERATION_WORDS:
         return False
     is_factor = _NUMBER_PLURAL.match(words[0])
     return bool(has_word) and not is_factor and _QUALIFIERS.isdisjoint(map(_get_stem, words))
