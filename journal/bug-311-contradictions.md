@@ -33,7 +33,7 @@
 | Y22 | Generated code on ledger hosts | Text: the guide says so, and advises a machine of its own for such a standby |
 | Y52 | Context older than K | Both hold: it is off by default, and such tokens are never targets |
 | Y55 | "The same bits on every device" | Text: on every one that passes its startup tests |
-| Y56 | An altered tool output | Code: 485 |
+| Y56 | An altered tool output | Code: two other hosts reject it (485). Open if they are later than the seal (232) |
 | Y57 | Joins always finish | Text: the sentences have their conditions on the link, the egress and the disk limit |
 | Y58 | An edited problem file | Code: 241. Text: with large references the file is not read again, and the run keeps its problems |
 | Y59 to Y62 | Private references, truncation, the reference's score, timeouts | Text |
