@@ -121,6 +121,14 @@ def list_voter_problems(status: Status) -> list[str]:
         for voter in status.voters
         if voter.outvoted_count or voter.is_excluded
     ]
+    problems += [
+        f"verifier host {voter.host} keeps confirming scores that two other hosts refute, of the "
+        f"accounts {', '.join(voter.refuted_accounts)}, whose samples now need a second host; "
+        "repair it or, if it is sound, ban them, and then run "
+        f"`rollex verifier clear {voter.host}`"
+        for voter in status.voters
+        if voter.refuted_accounts and not voter.is_excluded
+    ]
     if disagreeing := [voter for voter in status.voters if voter.unresolved_count]:
         problems.append(
             f"verifier hosts {' and '.join(voter.host for voter in disagreeing)} disagreed with "

@@ -133,6 +133,8 @@ class VoterStatus(Struct):
     pools: tuple[bool, bool] = (True, True)
     # It is online, but has held checks of one kind for a minute with no progress, or keeps exiting.
     is_stalled: bool = False
+    # A few of the accounts whose scores it keeps confirming while two other hosts refute them.
+    refuted_accounts: list[str] = []
 
 
 class PoolStatus(Struct):

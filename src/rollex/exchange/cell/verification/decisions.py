@@ -16,6 +16,7 @@ from rollex.protocol.limits import SCORE_TOLERANCE
 MAX_ERROR_COUNT = 3
 # No host is repaired, and another broken, within this time.
 VOTE_LIFETIME_MS = 5_000
+TIMEOUT_STATUS = "timeout"
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 
 
@@ -131,6 +132,14 @@ def is_provisional_error(vote: Vote) -> bool:
 def is_reproducible_doubt(vote: Vote) -> bool:
     """Any other doubt may come from a tool's timeout, on this host or on the worker."""
     return vote.outcome is Outcome.DOUBTFUL and vote.certainty is Certainty.REPRODUCIBLE
+
+
+def refutes_claim(claim: float, vote: Vote) -> bool:
+    """A timeout does not, since the host may be slow."""
+    if vote.outcome is not _PASS:
+        return vote.outcome is _FAIL or is_reproducible_doubt(vote)
+    is_lower = claim - vote.reward > SCORE_TOLERANCE
+    return is_lower and vote.detail != TIMEOUT_STATUS and not is_subjective_score(vote)
 
 
 def is_subjective_score(vote: Vote) -> bool:

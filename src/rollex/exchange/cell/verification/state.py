@@ -114,6 +114,8 @@ class Voter(Struct):
     pools: tuple[bool, bool] | None = None
     # By `is_audit`, how many of its verifiers have ended with such checks since its last result.
     exit_counts: list[int] = field(default_factory=lambda: [0, 0])
+    # By account, the claims that it confirmed and two hosts refuted, since it last refuted one.
+    refuted_counts: dict[str, int] = {}
 
     def can_vote(self, is_audit: bool) -> bool:
         return self.pools is None or self.pools[is_audit]

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.decisions import are_equal_results
 from rollex.exchange.cell.verification.delays import list_working_hosts
+from rollex.exchange.cell.verification.leniency import list_refuted_accounts
 from rollex.exchange.cell.verification.state import Vote, Voter
 from rollex.protocol.commands import Certainty, Outcome, TakeChecks
 from rollex.protocol.errors import Reason, RefusedError
@@ -102,6 +103,7 @@ def describe_voters(state: CellState) -> list[VoterStatus]:
             voter.unconfirmed_count,
             voter.pools or (True, True),
             host in stalled_hosts,
+            list_refuted_accounts(voter),
         )
         for host, voter in state.verification.voters.items()
     ]

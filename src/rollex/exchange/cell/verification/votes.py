@@ -20,6 +20,7 @@ from rollex.exchange.cell.verification.checks import (
     update_queue,
 )
 from rollex.exchange.cell.verification.decisions import (
+    TIMEOUT_STATUS,
     NoDecision,
     are_equal_results,
     create_vote,
@@ -33,6 +34,7 @@ from rollex.exchange.cell.verification.decisions import (
     renew_vote,
 )
 from rollex.exchange.cell.verification.delays import record_audit_latency
+from rollex.exchange.cell.verification.leniency import is_distrusted, record_refutations
 from rollex.exchange.cell.verification.repeats import start_repeats
 from rollex.exchange.cell.verification.state import Assignments, AuditKind, Check, Vote, Voter
 from rollex.exchange.cell.verification.timeouts import remove_verifier
@@ -56,7 +58,6 @@ from rollex.protocol.samples import Sample
 
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 _SPARE = AuditKind.SPARE
-_TIMEOUT_STATUS = "timeout"
 
 
 def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
@@ -148,6 +149,7 @@ def _apply_rescores(
     verification = state.verification
     checks, is_alone = verification.rescores, verification.count_voters(False) == 1
     may_confirm = command.host != verification.excluded_host
+    refuted_counts = verification.voters[command.host].refuted_counts
     passed: list[tuple[int, Check, Verdict | Vote]] = []
     for verdict in _end_assignments(state, assignments, verdicts):
         sample_id = verdict.sample_id
@@ -159,6 +161,7 @@ def _apply_rescores(
             and verdict.outcome is _PASS
             and may_confirm
             and not (check.votes or check.is_suspected)
+            and not (refuted_counts and is_distrusted(state, command.host, check.worker_id))
             and (verdict.reward == check.claim or (is_alone and not _is_overclaim(check, verdict)))
         ):
             remove_check(state, False, sample_id)
@@ -283,6 +286,8 @@ def _apply_votes(
 ) -> None:
     verification = state.verification
     claim = None if check.is_suspected or check.is_optional else check.claim
+    if not is_audit and any(is_distrusted(state, v.host, check.worker_id) for v in check.votes):
+        claim = None
     is_subjective = False
     if subjective_count := sum(map(is_subjective_score, check.votes)):
         key = build_scorer_key(list_set_stops(state), get_check_sample(state, sample_id, check))
@@ -291,6 +296,8 @@ def _apply_votes(
         is_subjective = key in verification.subjective_scorer_keys
     host_count, excluded_host = verification.count_voters(is_audit), verification.excluded_host
     decision = decide_check(claim, check.votes, host_count, excluded_host, is_subjective)
+    if not is_audit and decision is not NoDecision.PENDING:
+        record_refutations(state, check)
     if check.is_optional and not is_audit and _is_pass_refuted(check, decision):
         _withdraw_pass(state, sample_id, check)
     if decision is NoDecision.UNDECIDED:
@@ -311,7 +318,7 @@ def _is_pass_refuted(repeat: Check, decision: Vote | NoDecision) -> bool:
     """Two hosts must contradict it. Standbys may be slow, so their timeouts do not."""
     if isinstance(decision, Vote):
         agreeing = [vote for vote in repeat.votes if are_equal_results(vote, decision)]
-        is_timeout = any(vote.detail == _TIMEOUT_STATUS for vote in agreeing)
+        is_timeout = any(vote.detail == TIMEOUT_STATUS for vote in agreeing)
         return not (is_timeout or are_equal_results(repeat.votes[0], decision))
     return decision is NoDecision.UNDECIDED and sum(map(is_reproducible_doubt, repeat.votes)) > 1
 
