@@ -119,8 +119,8 @@ def test_sample_for_which_its_last_fresh_step_had_no_room_is_no_loss(is_before_c
     [
         (False, True, 3.5, False),
         (False, True, 4.5, True),
-        (True, True, 5.5, False),
-        (True, True, 6.5, True),
+        (True, True, 7.5, False),
+        (True, True, 8.5, True),
         (False, False, 0.5, True),
         (True, False, 0.5, True),
     ],
@@ -128,7 +128,7 @@ def test_sample_for_which_its_last_fresh_step_had_no_room_is_no_loss(is_before_c
 def test_age_out_is_charged_only_if_its_lease_had_the_usual_time(
     is_revealed, is_version_newest, available_s, is_charged
 ):
-    """A sample takes 4 s, and its hold 2 s."""
+    """A sample takes 4 s, its rescore half as long, and its hold 2 s."""
     harness = Harness(verification=VERIFICATION, max_lag=2)
     volunteer = harness.add_volunteer()
     first = volunteer.take_lease()

@@ -5,18 +5,22 @@ A worker can shorten that time by leasing on old weights, so any time suffices f
 """
 
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.rejections import is_credible
 from rollex.protocol.samples import Sample, SampleState
+
+# In a sample's mean duration, the time from its lease to its rescore.
+_RESCORED_SAMPLE_DURATIONS = 1.5
 
 
 def has_step_ended_early(state: CellState, sample: Sample) -> bool:
-    """Call for a lease that has aged out with the previous step."""
+    """Call for a lease that has aged out with the previous step. Rejections end the exemption."""
     scheduling = state.scheduling
-    if not scheduling.has_final_seal:
+    if not (scheduling.has_final_seal and is_credible(state, state.workers[sample.worker_id])):
         return False
     available_ms = scheduling.final_seal_at_ms - sample.leased_at_ms
     usual_ms = scheduling.mean_sample_ms
     if sample.state >= SampleState.ACKNOWLEDGED:
-        usual_ms += state.verification.audit_latency_ms
+        usual_ms = _RESCORED_SAMPLE_DURATIONS * usual_ms + state.verification.audit_latency_ms
         usual_ms += state.settings.verification.audit_hold_s * 1000
     return available_ms < usual_ms and _was_version_newest(state, sample)
 
