@@ -11,6 +11,6 @@ On real processes, with a lenient host and two standbys, 73 of 73 and 85 of 85 f
 
 **Rejected.** Holding the sample from the first contradiction. One faulty standby of a cell with two hosts would then have nearly every sample dropped. Nor do timeouts correct a score: two slow standbys would give correct programs 0.
 
-**What remains.** Such results [outvote no host](voter-hosts.md), since a program could then blame a sound one. The lenient host keeps its first votes, and only its count of unconfirmed votes rises. Its false scores still get through if they are [not repeated](bug-232-lenient-host-passes-forgeries.md), or are sealed first.
+**What remains.** Such results [outvote no host](voter-hosts.md), since a program could then blame a sound one. The lenient host keeps its first votes, except [on the accounts that exploit it](bug-232-lenient-host-passes-forgeries.md). Its false scores still get through if they are [not repeated](bug-232-lenient-host-passes-forgeries.md), or are sealed first.
 
 **Test.** `test_two_hosts_correct_a_score_that_cannot_ban` in tests/unit/exchange/test_repeats.py. It replaces the case in which two hosts' doubts of a rescore had to leave the sample verified.

@@ -18,7 +18,4 @@ Without the rule that one cell may fill an overdue step, 5 of 25 seeds with `max
 
 `hostile-key` found bugs [445](bug-445-burst-ends-rejection-throttle.md) and [447](bug-447-full-step-throttles-honest-worker.md). Its bounds are about twice the largest changes in 60 seeds: a factor of 2.2 in the run's duration, 2 in the task limit and 1.4 in a mean.
 
-Two observations need no key, and were not tried on real processes. In both, an honest worker is throttled because over a quarter of its leases age out:
-
-- With `max_lag` 0 or 1, a learner that ends its steps at a `min_batch_samples` far below the fleet's slots. The search therefore uses steps of a fixed size there.
-- With `max_lag = 1`, steps of one group that are shorter than `audit_hold_s`, as in seed 112. The search therefore requires only that the key throttles nobody in a run that otherwise has no throttle.
+It also found bug [449](bug-449-short-steps-throttle.md), which needs no key. The search was narrowed twice to avoid it; both are undone, and it now allows no honest throttle in any round. That form found bug [451](bug-451-rejected-payloads-set-mean-size.md).

@@ -63,7 +63,7 @@ A host may be lenient on a single sample, so only a second vote on every check i
 - **The audits.** 3,000 workers need 105 slots for the floor. Two standbys with a quarter of eight cores have four, so samples that waited for them would cut the rate to 4%.
 
 Neither cost arises below those limits, and the first budget stopped far short of them. It is now 500 rescores a second, which is about 1.3% of the applier, and 100 audits or what the standbys' slots finish.
-Full hosts still give repeats two slots, since their idle slots run spare audits. The share is 1 over the first half of the burst, and not only with an unused budget.
+Full hosts give repeats [their free slots](bug-475-full-hosts-repeat-few-audits.md), and at least two. The share is 1 over the first half of the burst, and not only with an unused budget.
 
 Forgeries that pass before the first that is repeated, measured as above, with standbys of 64 slots and 30 secrets each, or 16 at the highest rate:
 

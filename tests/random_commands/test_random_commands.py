@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from tests.random_commands.liveness import CONFIGURATIONS
+from tests.support.known_issues import mark_known_issue
 
 
 def run_search(*arguments):
@@ -28,3 +29,12 @@ def test_sound_actors_fill_steps_after_any_history():
 
 def test_hostile_key_changes_a_run_within_bounds():
     run_search("--check", "hostile-key", "--first-seed", 6, "--seeds", 3)
+
+
+def test_short_steps_throttle_no_honest_worker():
+    run_search("--check", "hostile-key", "--first-seed", 4, "--seeds", 1)
+
+
+@mark_known_issue("rejected payloads stay in the mean payload size")
+def test_rejected_payloads_change_the_mean_size_within_bounds():
+    run_search("--check", "hostile-key", "--first-seed", 67, "--seeds", 1)
