@@ -239,6 +239,8 @@ def test_lease_that_no_seal_could_take_is_not_lost_by_its_worker(is_leased_befor
     assert harness.get_sample_state(lease) is SampleState.ABANDONED
     assert bool(harness.state.workers[holder.worker_id].loss_rate) == is_leased_before_seal
     assert bool(harness.state.get_group(lease.task_id).failure_counts) == is_leased_before_seal
+    expected_loss = "aged_out" if is_leased_before_seal else "cancelled"
+    assert harness.state.totals.lost_lease_counts == {expected_loss: 1}
     check_invariants(harness.state)
 
 
