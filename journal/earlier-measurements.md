@@ -87,3 +87,4 @@ with `--experiment forgers --group-size N`, and `--baseline problem_set` below 8
 
 On 0.6.0, `--experiment segments` banned 47 of 48 forgers, after 8.8 ± 1.4 samples each were trained on.
 Without gradual trust, `exhaustion` with 20 machines, batches of 16 to 84 and 4 verifier slots kept 97%, 99% and 101% of the honest goodput in three seeds.
+Before f963be68, `--experiment poisoning` ended at 70.0% without poison and 71.5% with it.
