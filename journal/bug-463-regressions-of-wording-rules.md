@@ -9,7 +9,7 @@
 | "The y-intercept and the x-intercept" accepted the swapped answer | The hyphen was read as a subtraction | A hyphen before a word is none |
 | `40 mph and 30 mph` scored 0 | Only a list with commas lost its units | Any separator does, and items may have names |
 | `2 (cos theta)` accepted 2 | A function's name counted as a noun | Functions, Greek letters and the prompt's variables do not |
-| `\boxed{3} (length) and \boxed{8} (width)` could score 1 | A label was given to the next box | Labels count only if none directly follows the last box |
+| `\boxed{3} (length) and \boxed{8} (width)` could score 1 | A label was given to the next box | If a label directly follows the last box, each names the box before it |
 | After "the larger and the smaller", `f(2)=8, f(1)=3` scored 0 | The arguments gave the order | Not if the request compares values |
 | `python`: an unrounded output matched `0.140000` | Padding counted as further digits | It does not |
 | `python`: `5 * 10^{-7}`, or an input's precision, refused correct programs | The bound ignored the mantissa and the requested places | It is the largest of them |

@@ -193,12 +193,16 @@ def _join_marks(text: str, marks: list[_Mark]) -> tuple[str, int]:
 
 
 def _join_labeled_boxes(text: str, boxes: list[_Mark], labels: Sequence[str]) -> str:
-    """Return the last boxes in the order of `labels` if the text before each has one of them."""
+    """Return the last boxes in the order of `labels` if the text beside each has one of them."""
     contents: dict[str, str] = {}
     ends = [0, *(box.end for box in boxes)]
-    # If a label directly follows the last box, each may belong to the box before it.
-    if (after := _NEXT_WORD.match(text, ends[-1])) and after[1].lower() in labels:
-        return ""
+    # If a label directly follows the last box, each belongs to the box before it.
+    for box in boxes[-len(labels) :] if labels else ():
+        if (after := _NEXT_WORD.match(text, box.end)) and after[1].lower() in labels:
+            contents[after[1].lower()] = box.content
+            if box is boxes[-1]:
+                return ", ".join(map(contents.pop, labels)) if len(contents) == len(labels) else ""
+    contents.clear()
     for previous_end, box in list(zip(ends, boxes, strict=False))[-len(labels) :] if labels else ():
         start = max(previous_end, box.start - MAX_ANSWER_LENGTH)
         sentence = re.split(r"[.?!]\s", text[start : box.start].lower())[-1]

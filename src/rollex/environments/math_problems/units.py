@@ -59,7 +59,7 @@ _PLURAL_NOUN = re.compile(rf"\b(?!{_NUMBER_PLURAL.pattern})[^\W\d_][\w-]+[^\Wsiu
 _OPERATION_WORDS = frozenset(("mod", "modulo", "base", "squared", "cubed", "factorial", "at"))
 _FORMULA_WORD = re.compile(
     rf"(?i)\b(?:{FUNCTION_NAME}|sqrt|alpha|beta|gamma|delta|epsilon|theta|lambda|sigma|omega"
-    r"|[pc]hi|psi|rho|tau)\b"
+    r"|[pc]hi|rho|tau)\b"
 )
 _CJK_UNIT = re.compile(
     r"(?:(?![〇一二三四五六七八九十百千万萬亿億兆半打负負或])[\u3001-\ud7a3]){1,3}"
