@@ -43,7 +43,7 @@ From the second series on I chose ledger machines that had little steal in an 8 
 | 80,000, 3 | `d1e01660`, void | 7,100 | 0.835 | 493; 11,600 | The two survivors had 4.2 and 2.1 cores of steal. The longest gap was 3.3 s, with a follower 30,000 entries behind |
 | **80,000, 3** | `0127ba01` | 9,160 | **0.970** | **89; 434** | Whole groups 0.57, for lack of disk space |
 | 130,000, 3 | `91b8c2dc`, no check | 14,800 at first, then 4,200 to 14,500 | | | **Shared machines alone.** Two disks stalled |
-| 132,000, 3, with steps of 20 s | `ebfaf09d`, void | 8,240 | 0.682 | 168; 3,414 | 10,000 a second before the fault, and 3,100 to 5,500 for 90 s after it. **One step took 91 s** around the machine's loss, for a reason that I did not find |
+| 132,000, 3, with steps of 20 s | `ebfaf09d`, void | 8,240 | 0.682 | 168; 3,414 | 10,000 a second before the fault, and 3,100 to 5,500 for 90 s after it. **One step took 91 s** around the machine's loss; the likely cause is [bug 423](bug-423-step-runs-until-full.md) |
 | Overload, 3 | `06dd794e`, void | 11,320 | 0.827 | 904; 11,718 | 2,300 to 17,600 in a cycle of 110 s. Two reports of P4b: [bug 418](bug-418-slow-audits-delay-a-ban.md) |
 | Overload, 3 | `716500ad`, void | 9,430 | 0.884 | 134; 3,933 | Paced at the disk limit: even, but too low |
 | **Overload, 3** | `ebfaf09d` | 11,560 | 0.954 | 188; 4,286 | In thousands, for each 30 s: 20.9, 17.0, 6.2, 5.7, 8.6, 9.7, 12.1, 14.4, 15.8, 12.6, 9.1, 7.6, 12.6, 13.1 |

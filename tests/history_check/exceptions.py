@@ -8,7 +8,7 @@ EXCEPTIONS = {
     "samples_of_abandoned_cells": "P1a, P3d, O36, W7: their records are lost with their cell",
     "refused_leases_of_abandoned_cells": "G7, L2: another cell does not know the lease",
     "versions_off_the_lineage": "P3b: published, and then recomputed with other bits",
-    "unmeasured_replays": "P3d: a wrong replay after `cell abandon`, which no client measures",
+    "unmeasured_replays": "P3d: a wrong replay of steps that precede `cell abandon`",
     "failed_verdicts_near_a_lift": "P4c: a lift may have pardoned the sample",
     "failed_verdicts_near_a_clear": "P4c: `verifier clear` lies between the votes",
     "trust_lost_at_the_disk_limit": "lost_trust: after an audit that the limit may have ended",

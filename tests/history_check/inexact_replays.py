@@ -11,15 +11,27 @@ def is_wrong_replay_refusal(history, error):
     )
 
 
+def replays_abandoned_steps(history, session):
+    """Whether a session starts after `cell abandon`, from a checkpoint that precedes it."""
+    return any(
+        abandonment["started_at"] < session["time"]
+        and event["time"] < abandonment["time"]
+        and event["version"] > session["version"]
+        for abandonment in history.events["abandonment"]
+        for event in history.events["publish_invoked"]
+    )
+
+
 def check_wrong_replays(run):
     """A replay that differs by more than rounding does not get past the latest version."""
-    latest_versions = {each["token"]: each["latest_version"] for each in run.events["session"]}
+    sessions = {each["token"]: each for each in run.events["session"]}
     run.counts["refused_wrong_replays"] += sum(
         is_wrong_replay_refusal(run.history, error) for error in run.events["trainer_error"]
     )
     for event in run.events["publish_returned"]:
-        if event.get("is_wrong_model") and event["version"] >= latest_versions[event["token"]]:
-            if run.history.follows_abandonment(event["time"]):
+        session = sessions[event["token"]]
+        if event.get("is_wrong_model") and event["version"] >= session["latest_version"]:
+            if replays_abandoned_steps(run.history, session):
                 run.counts["unmeasured_replays"] += 1
             else:
                 run.report_violation("P3d", f"a replay into another model is accepted: {event}")

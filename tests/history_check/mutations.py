@@ -10,6 +10,7 @@ from checker import (
     History,
     check_history,
 )
+from inexact_replays import replays_abandoned_steps
 from reservations import compute_keys_digest, count_tokens, derive_keys
 
 
@@ -234,9 +235,10 @@ class MutationBuilder:
         )
 
     def plant_accepted_wrong_replay(self):
-        if self.history.events["abandonment"]:
-            raise StopIteration
-        event = next(e for e in reversed(self.events["publish_returned"]) if not e["is_replay"])
+        sessions = self.events["session"]
+        tokens = {e["token"] for e in sessions if not replays_abandoned_steps(self.history, e)}
+        published = reversed(self.events["publish_returned"])
+        event = next(e for e in published if not e["is_replay"] and e["token"] in tokens)
         return "P3d", *self.replace_event(event, is_wrong_model=True)
 
     def plant_skipped_step_in_inexact_lineage(self):
