@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from typing import Protocol
+from collections import deque
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -53,8 +54,15 @@ class Requester(Protocol):
         """React to new values of `is_overdue` and `outage_started_at`."""
 
 
+class _SentPing(NamedTuple):
+    sent_at: float
+    # The channel's totals at that time.
+    sent_bytes: int
+    stall_s: float
+
+
 class Channel:
-    """The watchdog has a timer only while a request is unanswered.
+    """The watchdog has a timer only while a request or a ping is unanswered.
 
     It ends the connection by expiring `deadline`, which must enclose the calls to `receive`.
     """
@@ -69,12 +77,12 @@ class Channel:
         self._timer_due_at = 0.0
         self._sent_bytes = 0
         self._pinged_at = -math.inf
-        # The time and `_sent_bytes` at the first ping that has no pong yet.
-        self._unanswered_ping: tuple[float, int] | None = None
-        # The same for the last answered ping: the gateway has all that was sent before it.
+        # A gateway answers every ping, in order.
+        self._unanswered_pings: deque[_SentPing] = deque()
+        # Of the last answered ping: the gateway has all that was sent before it.
         self._confirmed_at = -math.inf
         self._confirmed_bytes = 0
-        # How long this process has stalled since `_unanswered_ping`.
+        # How long this process has stalled while the watchdog ran.
         self._stall_s = 0.0
         self._silent_since: float | None = None
         self._outage_ended_at = -math.inf
@@ -126,14 +134,14 @@ class Channel:
             self._requester.handle_silence(0.0, 0)
 
     def _handle_pong(self, pong: Pong) -> None:
-        if self._unanswered_ping is not None:
+        if self._unanswered_pings:
+            ping = self._unanswered_pings.popleft()
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
             # Any time after `_timer_due_at` is a stall too.
             received_at = min(time.monotonic(), self._timer_due_at)
-            round_trip_s = received_at - self._unanswered_ping[0] - self._stall_s
+            round_trip_s = received_at - ping.sent_at - (self._stall_s - ping.stall_s)
             self._requester.record_ping_time(round_trip_s, unconfirmed_bytes)
-            self._confirmed_at, self._confirmed_bytes = self._unanswered_ping
-            self._unanswered_ping = None
+            self._confirmed_at, self._confirmed_bytes = ping.sent_at, ping.sent_bytes
         if pong.is_ledger_reachable:
             self.end_outage()
         elif self.outage_started_at is None:
@@ -150,12 +158,13 @@ class Channel:
         now = time.monotonic()
         oldest_request_time = self._requester.find_oldest_request_time()
         if oldest_request_time == math.inf and not self._has_recent_ping(now):
-            self._timer = None
             self._end_silence()
-            return
+            if not self._unanswered_pings:
+                self._timer = None
+                return
         # While this process was stalled, an answer may have reached its socket.
         stall_s = max(0.0, now - self._timer_due_at)
-        self._stall_s = self._stall_s + stall_s if self._unanswered_ping else 0.0
+        self._stall_s += stall_s
         if self._silent_since is not None:
             self._silent_since += stall_s
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
@@ -163,7 +172,7 @@ class Channel:
         elif self._is_ping_due(now, oldest_request_time):
             self._connection.send(_PING_FRAME)
             self._pinged_at = self._silent_since = now
-            self._unanswered_ping = self._unanswered_ping or (now, self._sent_bytes)
+            self._unanswered_pings.append(_SentPing(now, self._sent_bytes, self._stall_s))
         self._schedule_check()
 
     def _has_recent_ping(self, now: float) -> bool:

@@ -2,26 +2,32 @@
 
 import asyncio
 import contextlib
+import math
 from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
 import pytest
 
-from rollex.protocol.messages import Demand, Pong
+from rollex.protocol.errors import Reason
+from rollex.protocol.messages import Demand, Pong, Refusal
 from rollex.worker import channel
 from rollex.worker.gateways import NORMAL_PONG_DELAY_S
 from tests.simulation.world import World
 from tests.support.virtual_time import VirtualLoop
 
+OTHER = Refusal(Reason.UNAVAILABLE, "")
 
-def measure_pong_delays(*, gateway_delay_s=0.001, worker_stall_ms=0, ping_factor=1):
+
+def measure_pong_delays(
+    *, gateway_delay_s=0.001, worker_stall_ms=0, ping_factor=1, answered_at_s=math.inf
+):
     """Leave a request unanswered for 10 s, and return the measured delay of each pong."""
     world = World(seed=0)
     world.ms_per_tick = 1
     loop, received_frames = VirtualLoop(world), asyncio.Queue()
     requester = mock.create_autospec(channel.Requester, instance=True)
-    requester.find_oldest_request_time.return_value = 0
+    requester.find_oldest_request_time = lambda: 0 if loop.time() < answered_at_s else math.inf
     requester.get_ping_factor.return_value = ping_factor
 
     def send_frame(frame):
@@ -29,12 +35,16 @@ def measure_pong_delays(*, gateway_delay_s=0.001, worker_stall_ms=0, ping_factor
             loop.paused_until = world.now + worker_stall_ms
             pong = msgspec.msgpack.encode(Pong(True))
             loop.call_later(gateway_delay_s, received_frames.put_nowait, pong)
+            if answered_at_s < math.inf:
+                # The reply to an earlier request, which ends the silence and so allows a ping.
+                loop.call_later(0.1, received_frames.put_nowait, msgspec.msgpack.encode(OTHER))
 
     async def run_channel():
         connection = SimpleNamespace(send=send_frame, receive=received_frames.get)
         opened = channel.Channel(connection, requester, asyncio.timeout(None))
         opened.send(Demand(None, 0, 0))
-        await opened.receive()
+        while True:
+            await opened.receive()
 
     clock = SimpleNamespace(monotonic=loop.time)
     with contextlib.closing(loop), mock.patch.object(channel, "time", clock):
@@ -57,3 +67,10 @@ def test_delay_of_the_gateway_is_counted():
 def test_ping_factor_makes_pings_rarer():
     assert len(measure_pong_delays()) > 20
     assert 1 <= len(measure_pong_delays(ping_factor=8)) <= 4
+
+
+def test_each_of_several_pings_in_flight_measures_the_whole_delay():
+    delays_s = measure_pong_delays(gateway_delay_s=1.6, answered_at_s=5)
+    assert len(delays_s) > 8
+    # Each simulated timer is up to 1 ms late, which counts as a stall.
+    assert delays_s == pytest.approx([1.6] * len(delays_s), abs=0.05)

@@ -1,0 +1,13 @@
+# Workers measured a slow link as fast
+
+**Found by** an independent model tester of the fix of [bug 265](bug-265-slow-gateway.md).
+
+**How it showed.** Eight of eight workers stayed for 230 s on a gateway whose link added 1.6 s to each round trip. A trace had pongs of 0.23 s.
+
+**Cause.** Other frames let a worker send further pings, but it remembered only one, so an earlier ping's pong was matched to a later ping. A pong that came after the watchdog had stopped was dated at that stop.
+
+**Fix.** The channel keeps a queue of its pings, and the watchdog runs until all are answered.
+
+**Cost.** None.
+
+**Test.** `test_each_of_several_pings_in_flight_measures_the_whole_delay`.
