@@ -152,3 +152,29 @@ def test_age_out_is_charged_only_if_its_lease_had_the_usual_time(
     if not is_charged:
         group = harness.state.get_group(lease.task_id)
         assert not (group.age_outs or group.failure_counts)
+
+
+@pytest.mark.parametrize("delay_s", [0, 7])
+def test_fast_worker_that_withholds_half_of_its_leases_is_throttled(delay_s):
+    """The other worker's samples take 4 s, and each step has its seal after 8 s."""
+    harness = Harness(verification=VERIFICATION, max_lag=0)
+    honest, withholder = harness.add_volunteer(slot_count=32), harness.add_volunteer(slot_count=2)
+    worker = harness.state.workers[withholder.worker_id]
+    for _ in range(12):
+        for second in range(8):
+            if second == 0:
+                leases = honest.request_grant(32).leases
+            for lease in leases if second == 4 else ():
+                honest.submit(lease)
+            if second == delay_s:
+                for lease in withholder.request_grant(2).leases[:1]:
+                    withholder.submit(lease)
+            harness.advance_time(1)
+        harness.verify_all()
+        harness.consume(allow_partial=True)
+        harness.publish()
+        harness.advance_time()
+        harness.skip_reissue_wait()
+        if worker.throttle_level:
+            break
+    assert worker.throttle_level

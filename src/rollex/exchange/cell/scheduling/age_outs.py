@@ -18,11 +18,20 @@ def has_step_ended_early(state: CellState, sample: Sample) -> bool:
     if not (scheduling.has_final_seal and is_credible(state, state.workers[sample.worker_id])):
         return False
     available_ms = scheduling.final_seal_at_ms - sample.leased_at_ms
-    usual_ms = scheduling.mean_sample_ms
+    usual_ms = _estimate_sample_ms(state, sample.worker_id)
     if sample.state >= SampleState.ACKNOWLEDGED:
         usual_ms = _RESCORED_SAMPLE_DURATIONS * usual_ms + state.verification.audit_latency_ms
         usual_ms += state.settings.verification.audit_hold_s * 1000
     return available_ms < usual_ms and _was_version_newest(state, sample)
+
+
+def _estimate_sample_ms(state: CellState, worker_id: int) -> float:
+    """A faster worker gets less time, or it could deliver only its successes within the mean."""
+    scheduling, session_ids = state.scheduling, state.workers[worker_id].session_ids
+    speed = max((scheduling.sessions[key].tokens_per_ms for key in session_ids), default=0.0)
+    if speed <= scheduling.mean_tokens_per_ms:
+        return scheduling.mean_sample_ms
+    return scheduling.mean_sample_ms * scheduling.mean_tokens_per_ms / speed
 
 
 def _was_version_newest(state: CellState, sample: Sample) -> bool:
