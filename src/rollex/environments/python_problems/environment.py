@@ -73,6 +73,7 @@ def _clear_arguments(*arguments, **keywords):
     return containers[0]
 globals().update(dict.fromkeys({names!r}, _clear_arguments))
 """
+_EMPTY_RESULT_PROGRAM = "globals().update(dict.fromkeys({names!r}, lambda *_, **__: []))"
 # For all cases. Each sample of a slower row would occupy a verifier for that long.
 _MAX_SOLUTION_TIME_S = 50.0
 _DIGEST_KEY = "rows_digest"
@@ -263,6 +264,9 @@ class PythonEnvironment:
             return f"the tests call the program over {MAX_ROUND_TRIP_COUNT:,} times"
         if all(self._accepts_stub(reference, n) for n in (0, 2)):
             return "a stub program passes the tests; check that they run and assert its results"
+        program = _EMPTY_RESULT_PROGRAM.format(names=reference.names)
+        if "numpy" in reference.tests and self._accepts_program(reference, program):
+            return "a program that returns [] passes the tests; assert the shape of its results"
         if passes_variable(parse_module(reference.tests)):
             program = _CLEARING_PROGRAM.format(names=reference.names)
             if self._accepts_program(reference, program):

@@ -61,3 +61,28 @@ def replace_array_items(array: Any, items: list[Any]) -> None:
             array.flat[index] = item
     else:
         array[...] = sys.modules["numpy"].frombuffer(items[0], array.dtype).reshape(array.shape)
+
+
+def patch_allclose(*, includes_testing: bool) -> None:
+    """Make this process's `allclose` fail if exactly one operand is empty.
+
+    NumPy broadcasts the other operand to size 0, and so accepts `[]` for any scalar.
+    """
+    import numpy
+
+    def add_size_check(function: Any, *, raises_error: bool) -> Any:
+        def compare_values(*arguments: Any, **keywords: Any) -> Any:
+            # A proxy is converted once, since it could have another size the second time.
+            operands = [x if numpy.isscalar(x) else numpy.asanyarray(x) for x in arguments[:2]]
+            if len({numpy.size(operand) == 0 for operand in operands}) < 2:
+                return function(*operands, *arguments[2:], **keywords)
+            if raises_error:
+                raise AssertionError("exactly one operand of assert_allclose is empty")
+            return False
+
+        return compare_values
+
+    numpy.allclose = add_size_check(numpy.allclose, raises_error=False)
+    if includes_testing:
+        testing = numpy.testing
+        testing.assert_allclose = add_size_check(testing.assert_allclose, raises_error=True)

@@ -15,6 +15,7 @@ import sys
 from os import getpid, kill  # The tests may patch `os`.
 from typing import NoReturn
 
+from rollex.environments.sandbox.arrays import patch_allclose
 from rollex.environments.sandbox.channel import TEST_MODULE_NAME, Channel
 from rollex.environments.sandbox.interpreter import prepare_interpreter, run_on_program_stack
 from rollex.environments.sandbox.restrictions import (
@@ -51,6 +52,10 @@ def run_tests(channel: Channel) -> None:
     channel.receive_message()
     if not vars(module).keys() >= set(channel.shared_names):
         exit_with_failure(channel)
+    if "numpy" in tests and "allclose" in tests:
+        # The tests may handle a failed import, or not import NumPy at all.
+        with contextlib.suppress(Exception):
+            patch_allclose(includes_testing="assert_allclose" in tests)
     exec(tests, vars(module))
     channel.check_dormant_containers()
 

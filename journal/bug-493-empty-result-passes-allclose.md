@@ -1,0 +1,17 @@
+# `return []` passed a HumanEval+ row whose results are floats
+
+**Found by** a model reader of the manual, which stated it as a limit.
+
+**How it showed.** `return []` scored 1 on tests that compare with `numpy.allclose`, as EvalPlus's do.
+
+**Cause.** NumPy broadcasts a scalar against an empty array, and all of no elements are close.
+
+**Fix.** In the tests' process, `allclose` and `assert_allclose` fail if exactly one operand is empty. That also covers stored problems, and keeps these rows.
+A new row whose tests use NumPy and pass `return []` in another way, as with `isclose(...).all()`, is skipped.
+`python` scores never lead to a ban, so a 0.7.0 worker that reports the old score is only overruled.
+
+**Cost.** One more sandbox run when a row with NumPy tests loads. A test that deliberately compares an empty result with a scalar now fails; its row is skipped if it has a solution.
+
+**Not covered.** Stored rows with other NumPy comparisons, and an operand that is passed by keyword, keep their plain result.
+
+**Tests.** tests/unit/environments/test_python_empty_results.py.
