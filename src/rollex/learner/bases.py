@@ -85,6 +85,12 @@ class BasePublisher:
         if self._task is not None:
             await asyncio.wait([self._task])
 
+    async def finish_due_uploads(self, epoch: int, weights: Weights) -> None:
+        """Wait for the running upload, and then store what is due at the published `weights`."""
+        await self.wait_for_uploads()
+        self.follow_version(epoch, weights)
+        await self.wait_for_uploads()
+
     async def close(self) -> None:
         if self._task is not None:
             self._task.cancel()

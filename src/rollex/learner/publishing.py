@@ -159,14 +159,24 @@ class Publisher:
         state: TrainerState,
     ) -> None:
         await asyncio.to_thread(self._check_weights, weights)
-        await self._reserve_space(epoch, _measure_files(weights, _get_content(state)))
 
         async def build_command(uploader: Uploader) -> PublishVersion:
             delta = self._store_delta(uploader, epoch, base, weights)
             publication = await self._store_version(uploader, delta, weights, state)
             return PublishVersion(epoch, seal_count, publication, wait_ms)
 
-        await self._submit_with_uploads(build_command)
+        async def submit_publication() -> None:
+            await self._reserve_space(epoch, _measure_files(weights, _get_content(state)))
+            await self._submit_with_uploads(build_command)
+
+        try:
+            await submit_publication()
+        except RefusedError as error:
+            if error.reason is not Reason.CONFLICT or not self._get_disk_limit_mb():
+                raise
+            # Step deltas accumulate during a slow upload, and a newer base frees their space.
+            await self.bases.finish_due_uploads(epoch, base)
+            await submit_publication()
         await self.bases.wait_until_file_is_unused()
         self.bases.follow_version(epoch, weights)
 

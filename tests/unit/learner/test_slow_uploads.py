@@ -1,0 +1,58 @@
+"""Background uploads that outlast the 64 most recent step deltas."""
+
+import asyncio
+
+import pytest
+
+from rollex.protocol.commands import AddMergedDelta, AddSnapshot, PublishVersion
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.settings import RetentionSettings
+from tests.support.bases import MODEL_BYTES, Machine, SparseRun
+
+UPLOAD_VERSION_COUNT = 80
+
+
+class SlowUploads:
+    """Each takes `UPLOAD_VERSION_COUNT` versions, or ends after a refused publication."""
+
+    def __init__(self, run):
+        self.snapshot_versions, self.refused_version = [], None
+        self._run, self._submit, self._changed = run, run.ledger.submit, asyncio.Condition()
+        run.ledger.submit = self._submit_command
+
+    async def _submit_command(self, command, **options):
+        if isinstance(command, AddMergedDelta | AddSnapshot):
+            due_version = self._run.manifest.version + UPLOAD_VERSION_COUNT
+            async with self._changed:
+                await self._changed.wait_for(lambda: self._is_upload_finished(due_version))
+        try:
+            result = await self._submit(command, **options)
+        except RefusedError:
+            if isinstance(command, PublishVersion):
+                self.refused_version = self._run.manifest.version
+            raise
+        finally:
+            async with self._changed:
+                self._changed.notify_all()
+        if isinstance(command, AddSnapshot):
+            self.snapshot_versions.append(command.snapshot.artifact.version)
+        return result
+
+    def _is_upload_finished(self, due_version):
+        version = self._run.manifest.version
+        return version >= due_version or version == self.refused_version
+
+
+@pytest.mark.parametrize("snapshot_count", [None, 2.3, 2.9, 5])
+async def test_snapshots_are_stored_and_training_continues(tmp_path, snapshot_count):
+    limit_mb = snapshot_count and snapshot_count * MODEL_BYTES / 0.8 / 1e6
+    run = await SparseRun(retention=RetentionSettings(disk_limit_mb=limit_mb)).start_learner()
+    uploads = SlowUploads(run)
+    while len(uploads.snapshot_versions) < 3:
+        await run.publish_versions(1, waits_for_uploads=False)
+        assert run.manifest.version < 2000
+        assert not limit_mb or run.state.cell.blobs.pinned_bytes <= 1e6 * limit_mb
+    assert run.list_bases()[-1] == uploads.snapshot_versions[-1]
+    assert (uploads.refused_version is None) == (limit_mb is None)
+    assert await Machine(run, tmp_path).catch_up()
+    await run.learner.close()
