@@ -344,6 +344,33 @@ async def test_scrub_repairs_a_blob_that_nobody_reads(
     await wait_until(lambda: any(blob in path.read_bytes() for path in directory.iterdir()))
 
 
+@pytest.mark.skipif(not hasattr(os, "posix_fadvise"), reason="needs posix_fadvise")
+async def test_scrub_repairs_a_damaged_blob_whose_cached_pages_are_intact(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(store_maintenance, "SCRUB_PAUSE_S", 0.05)
+    await cluster.stop_store(0)
+    await cluster.start_store(0)
+    (blob,) = create_blobs(1)
+    await store_everywhere(cluster, [blob])
+    directory = cluster.directories[0]
+    (path,) = [path for path in directory.iterdir() if blob in path.read_bytes()]
+    status, is_evicted = path.stat(), False
+
+    def expose_disk_damage(descriptor: int, *arguments: int) -> None:
+        """Simulate a damaged sector, which reads return only after the file's eviction."""
+        nonlocal is_evicted
+        is_pack = os.path.samestat(os.fstat(descriptor), status)
+        if is_pack and arguments == (0, 0, os.POSIX_FADV_DONTNEED) and not is_evicted:
+            flip_bit(directory, blob)
+            is_evicted = True
+
+    monkeypatch.setattr(os, "posix_fadvise", expose_disk_damage)
+
+    await wait_until(lambda: is_evicted)
+    await wait_until(lambda: any(blob in path.read_bytes() for path in directory.iterdir()))
+
+
 async def test_disk_use_follows_live_bytes(
     cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

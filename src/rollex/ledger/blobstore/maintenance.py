@@ -72,13 +72,14 @@ class Maintenance:
             await asyncio.sleep(RESCAN_INTERVAL_S)
 
     async def run_scrubs(self) -> None:
-        """Read every blob in turn. The reader reports corrupt ones, which are then repaired."""
+        """Read every blob from the disk. The reader reports corrupt ones, for repair."""
         while True:
             await asyncio.sleep(SCRUB_PAUSE_S)
             packs = list(self._directory.packs)
             # A pass can take longer than the time between two restarts.
             random.shuffle(packs)
             for pack in packs:
+                await _evict_cached_pages(pack)
                 async for result in self.read_blobs(self._directory.list_digests(pack)):
                     byte_count = sum(len(blob.data) for blob in result.blobs)
                     await asyncio.sleep(byte_count / SCRUB_BYTES_PER_S)
@@ -145,6 +146,16 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
+
+
+async def _evict_cached_pages(pack: Pack) -> None:
+    # A pack without indexed blobs may have been deleted, and its descriptor closed.
+    if pack.indexed_count:
+        pack.user_count += 1
+        try:
+            await asyncio.to_thread(pack.evict_cached_pages)
+        finally:
+            pack.user_count -= 1
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:
