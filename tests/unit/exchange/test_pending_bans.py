@@ -6,7 +6,9 @@ from rollex.exchange.backups import begin_restored_run
 from rollex.protocol import commands, operations, queries
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
 from rollex.protocol.errors import Reason
+from rollex.protocol.messages import Welcome
 from tests.support.exchange import HOST, create_publication, create_upload, hash_text
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_abandoned_cells import abandon_cell, attach_key
 from tests.unit.exchange.test_cells import TwoCells
 from tests.unit.exchange.test_survivors import copy_exchange, recover_cells
@@ -118,3 +120,36 @@ def test_root_without_the_keys_of_its_bans_trusts_no_account_of_the_cell(is_rest
     abandon_cell(cells)
     assert cells.state.accounts["lab"].prior_reputation == 0
     assert cells.root.bans_by_returning_key[hash_text("b")] == is_restored
+
+
+@mark_known_issue("a cell does not report the removal of a ban whose key the root has")
+def test_removed_ban_is_not_repeated_after_the_cell_is_abandoned():
+    cells = create_cells()
+    report_ban(cells)
+    cells.remote.apply(commands.RemoveBan(BANNED_ID), 0)
+    for _ in range(3):
+        cells.reconcile_cell()
+    abandon_cell(cells)
+    assert isinstance(attach_key(cells, "b", "lab"), Welcome)
+
+
+@pytest.mark.parametrize(
+    "is_enrollment_lost",
+    [False, pytest.param(True, marks=mark_known_issue("the root lacks a banned key's account"))],
+)
+def test_ban_that_a_survivor_lacks_puts_the_account_on_probation(is_enrollment_lost):
+    cells = TwoCells()
+    cells.import_account("lab", 2)
+    cells.enroll_key("a")
+    survivors = []
+    for name in ("sibling", "forger"):
+        cells.enroll_key(name, "lab")
+        cells.reconcile_cell()
+        survivors.append(copy_exchange(cells.remote))
+    sibling_id, forger_id = cells.remote.state.cell.accounts["lab"].worker_ids
+    cells.remote.apply(commands.AddBan(forger_id, "test"), 0)
+    cells.reconcile_cell()
+    expected_trust = cells.remote.state.cell.workers[sibling_id].trust
+    cells.remote = survivors[0 if is_enrollment_lost else 1]
+    recover_cells(cells)
+    assert cells.remote.state.cell.workers[sibling_id].trust == expected_trust

@@ -17,6 +17,7 @@ from rollex.ledger.blobstore.inventory import (
 )
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, SAMPLE_RECEIPT_LIFETIME_MS
+from tests.support.known_issues import mark_known_issue
 
 A, B = b"a" * 32, b"b" * 32
 
@@ -86,6 +87,15 @@ def test_store_with_a_lagging_applier_gives_and_honors_current_receipts() -> Non
     assert bulk_receipt.expires_at_ms == 3 + BULK_RECEIPT_LIFETIME_MS
     assert node.poll_feed(receipt.expires_at_ms) == []
     assert node.poll_feed(receipt.expires_at_ms + 1) == [A]
+
+
+@mark_known_issue("a bulk receipt's lifetime starts at the applied time")
+def test_store_with_a_lagging_applier_gives_an_unexpired_bulk_receipt() -> None:
+    node, commit_time_ms = Node(), 2 * BULK_RECEIPT_LIFETIME_MS
+    node.register_store()
+    node.inventory.record_commit_time(commit_time_ms)
+
+    assert node.inventory.issue_receipt([A], is_bulk=True).expires_at_ms > commit_time_ms
 
 
 @pytest.mark.parametrize("is_copied", [False, True])
