@@ -236,6 +236,33 @@ async def test_retire_waits_until_every_running_host_has_the_rotation(tmp_path):
             assert "not checked" not in result.stdout
 
 
+async def test_retire_names_a_gateway_and_a_verifier_only_while_they_lack_the_rotation(tmp_path):
+    async with open_fleet(tmp_path) as fleet:
+        fleet.start_role(FRONT_HOST, "gateway")
+        fleet.start_role(FRONT_HOST, "verifier", "--processes=1")
+        await train_steps(fleet.directory, 0)
+        for role in ("gateway", "verifier"):
+            await fleet.wait_until_healthy(FRONT_HOST, role)
+        operator = shutil.copytree(fleet.directory, tmp_path / "operator")
+        arguments = ["credentials", "retire", "--config", operator]
+        # All clients connect from 127.0.0.1, so only the role distinguishes the stale one.
+        stale = load_config(shutil.copytree(fleet.directory / "hosts" / FRONT_HOST, tmp_path / "s"))
+        client = RpcClient(stale.ledger.replica_addresses[0], load_security(stale, Role.DASHBOARD))
+        with contextlib.closing(client):
+            await client.call(Method.GET_NODE_STATUS)
+            await run_rollex("credentials", "rotate", "--config", operator)
+            for hosts, expected_roles in (
+                (LEDGER_HOSTS, ["dashboard", "gateway", "verifier"]),
+                ([FRONT_HOST], ["dashboard"]),
+            ):
+                for path in (f"hosts/{host}/credentials" for host in hosts):
+                    shutil.copytree(operator / path, fleet.directory / path, dirs_exist_ok=True)
+                result = await run_rollex(*arguments, exit_code=1)
+                names = ", ".join(f"{role} at 127.0.0.1" for role in expected_roles)
+                assert f"locked out: {names}. Copy" in result.stderr
+        assert "not checked" not in (await run_rollex(*arguments)).stdout
+
+
 async def test_a_released_directory_on_one_machine_needs_no_step(tmp_path):
     await run_rollex("init", tmp_path)
     (tmp_path / "credentials/manifest-key.json").unlink()
