@@ -10,6 +10,8 @@
 A new row whose tests use NumPy and pass `return []` in another way, as with `isclose(...).all()`, is skipped.
 `python` scores never lead to a ban, so a 0.7.0 worker that reports the old score is only overruled.
 
+**Result.** On the 56 rows of HumanEval+ whose results may have a float or an empty list, `return []` passed 3 before (2, 4 and 45) and none after. Their solutions and the programs that XZC888/MavenCoder published keep their scores; row 15 needed `timeout_s=30` on busy cores.
+
 **Cost.** One more sandbox run when a row with NumPy tests loads. A test that deliberately compares an empty result with a scalar now fails; its row is skipped if it has a solution.
 
 **Not covered.** Stored rows with other NumPy comparisons, and an operand that is passed by keyword, keep their plain result.

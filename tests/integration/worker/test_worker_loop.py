@@ -35,6 +35,7 @@ from rollex.worker import gateway_policy
 from rollex.worker.core import RunChangedError
 from rollex.worker.events import IdleReason, LeaseEnd
 from tests.support.exchange import check_invariants
+from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -194,6 +195,23 @@ async def test_held_out_lease_outlasts_max_lag():
         await wait_until(lambda: cluster.state.samples[sample_id].state.is_terminal)
         sample = cluster.state.samples[sample_id]
         assert sample.state is SampleState.EVALUATED and sample.is_reexecuted
+
+
+@mark_known_issue("bug 498: a held-out sample is dropped after 32 versions")
+async def test_held_out_lease_outlasts_33_versions():
+    sets = {
+        "exam": {"name": "synthetic", "weight": 1000, "is_held_out": True},
+        "train": {"name": "arithmetic", "weight": 1e-6},
+    }
+    async with open_memory_cluster(environment=PluginSpec("mix", sets)) as cluster:
+        volunteer = cluster.add_volunteer(slot_count=1)
+        await volunteer.wait_for_running()
+        await cluster.publish_versions(33)
+        await volunteer.wait_until(
+            lambda: volunteer.events["weights_installed"][-1][0].version == 33
+        )
+        await volunteer.submit_samples()
+        assert list_lease_ends(volunteer) == []
 
 
 async def test_cancelled_lease_is_dropped_from_its_batch(cluster):
