@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cache
 from itertools import takewhile
@@ -41,6 +42,18 @@ class Lease:
         )
 
 
+_CURRENT_LEASE: ContextVar[Lease | None] = ContextVar("current_lease", default=None)
+
+
+def restart_hang_timer() -> None:
+    """Call this before a further call of the runner under the current task's lease.
+
+    The hang limit is for one call, and a self-test makes several in series.
+    """
+    if (lease := _CURRENT_LEASE.get()) is not None and lease.started_at is not None:
+        lease.started_at = time.monotonic()
+
+
 class Leases:
     """A check that waits for its payload or its weights has no `Lease`."""
 
@@ -55,9 +68,11 @@ class Leases:
     def hold_lease(self, samples: Sequence[Sample], *, is_audit: bool) -> Iterator[Lease]:
         lease = Lease(is_audit, samples, time.monotonic())
         self._leases[lease] = None
+        token = _CURRENT_LEASE.set(lease)
         try:
             yield lease
         finally:
+            _CURRENT_LEASE.reset(token)
             del self._leases[lease]
             if lease.started_at is not None:
                 self._finished_at = time.monotonic()

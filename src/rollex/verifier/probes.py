@@ -21,6 +21,7 @@ from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.samples import Sample
 from rollex.protocol.seeds import KEY_BYTES, build_position_seeds
 from rollex.protocol.segments import Segment
+from rollex.verifier.leases import restart_hang_timer
 from rollex.verifier.verdicts import WrongResultError
 
 # No sample has this ID.
@@ -155,6 +156,7 @@ class PolicyTest:
         return Job(PROBE_SAMPLE_ID, 0, problem, seed, sampling, position_seeds=position_seeds)
 
     async def _generate_probe(self, weights: Weights, job: Job) -> _Probe | Failure:
+        restart_hang_timer()
         if isinstance(payload := await self._runner.generate_probe(weights, job), Failure):
             return payload
         return _Probe(weights.weights_hash, job, decode_accepted_payload(payload).generation)
@@ -163,12 +165,13 @@ class PolicyTest:
         """Audit it as a whole, and as a sample with segments is replayed."""
         runner, payload = self._runner, encode_payload(Payload(probe.generation, None))
         segments = [Segment(weights.version, len(probe.generation.token_ids))]
-        return [
-            *await runner.verify_payloads(weights, [probe.job], [payload]),
-            await runner.replay_payload(
-                lambda _: nullcontext(weights), probe.job, payload, segments
-            ),
-        ]
+        restart_hang_timer()
+        results = await runner.verify_payloads(weights, [probe.job], [payload])
+        restart_hang_timer()
+        replay_result = await runner.replay_payload(
+            lambda _: nullcontext(weights), probe.job, payload, segments
+        )
+        return [*results, replay_result]
 
 
 def _find_result(
