@@ -8,6 +8,8 @@
 
 **Fix.** The channel keeps a queue of its pings, and the watchdog runs until all are answered.
 
-**Cost.** None.
+That was not enough: in a trace, a worker with little work had a late request for a third of the time, which barely outweighed the decay of its late time. The 5 s before a late request now count too.
 
-**Test.** `test_each_of_several_pings_in_flight_measures_the_whole_delay`.
+**Cost.** A worker whose own link is often that slow tries each gateway sooner, still once in 30 minutes.
+
+**Tests.** `test_each_of_several_pings_in_flight_measures_the_whole_delay` and `test_worker_with_few_requests_leaves_unless_late_ones_are_rare`.

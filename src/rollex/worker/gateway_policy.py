@@ -37,6 +37,8 @@ DRAIN_TIMEOUT_S = 2.0
 # A worker leaves once requests over this age have added up to a time in this range. That time also
 # falls at this rate. A prompt pong excuses the link, and the gateway handles delays behind it.
 LATE_REQUEST_AGE_S, LATE_TIME_RANGE_S, _LATE_TIME_DECAY_RATE = 1.0, (45.0, 135.0), 0.25
+# This much before a late request counts too, since a worker with little work has few requests.
+_MAX_IDLE_S = 5.0
 # One long upload or outage is no slow gateway.
 _MAX_LATE_TIME_PER_REQUEST_S = 20.0
 # For this long only a failover returns to that gateway, which bounds the moves on a slow own link.
@@ -106,7 +108,7 @@ class _Lateness:
                 self._request_time = oldest_request_time
                 self._max_late_s = self._late_s + _MAX_LATE_TIME_PER_REQUEST_S
             if not self.is_link_fast:
-                added_s = now - max(oldest_request_time, self._counted_until)
+                added_s = now - max(oldest_request_time - _MAX_IDLE_S, self._counted_until)
                 self._late_s = min(self._late_s + added_s, self._max_late_s)
             self._counted_until = now
         return self._late_s

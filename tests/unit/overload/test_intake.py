@@ -172,6 +172,17 @@ def test_worker_leaves_a_gateway_that_answers_every_request_late():
     assert Action.DIAL in actions
 
 
+@pytest.mark.parametrize(("interval_s", "has_left"), [(8, True), (60, False)])
+def test_worker_with_few_requests_leaves_unless_late_ones_are_rare(interval_s, has_left):
+    host, actions = Host(), []
+    for _ in range(60):
+        host.now += interval_s
+        host.oldest_request_time = host.now - 1.6
+        actions += host.report_silence(0)
+        host.policy.handle_grant(host.now)
+    assert (Action.DIAL in actions) == has_left
+
+
 def run_late_requests(host, duration_s, pong_delay_s):
     """Every request takes 9 s. Return the gateways to which the worker has moved."""
     urls = []
