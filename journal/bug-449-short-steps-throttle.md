@@ -14,6 +14,6 @@ An independent model tester then suggested that a fast worker could lease late a
 
 **Rejected.** Charging only if a later lease was trained on (ba1b1c41). With samples of varying length it still throttled a worker in one of 48 seeds, and it spared some tasks that were too long from being closed.
 
-**Cost.** At `max_lag` 0 or 1, a withholder that hides its speed with slow deliveries, or reveals a failure just after the seal, can still drop leases that it takes within that time of the seal. Its gain was not measured.
+**Cost.** At `max_lag` 0 or 1, a withholder that hides its speed with slow deliveries, or reveals a failure just after the seal, can still drop leases that it takes within that time of the seal. Bug [453](bug-453-hidden-speed.md) has its gain.
 
 **Tests.** `test_age_out_is_charged_only_if_its_lease_had_the_usual_time` and `test_fast_worker_that_withholds_half_of_its_leases_is_throttled` in tests/unit/exchange/test_honest_losses.py, and `--check hostile-key`, which now allows no honest throttle in any round.
