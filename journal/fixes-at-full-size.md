@@ -8,3 +8,42 @@
 
 A 32-core machine cannot answer: the fleet and the gateways of 40,000 workers alone saturate it.
 The comparison is with [the last run of 40,000 workers in two cells](shared-machines.md), which had a step rate of 0.963 and an acknowledgement p99 of 314 ms.
+
+**Answer.** The machines carried no fewer samples, and neither history check found a violation. With 40,000 workers the other figures are close to the earlier ones too.
+Under overload the rate was higher and more even, but **the step rate fell to 0.903, and the recovery from a machine's loss took 24.5 s**.
+**Both runs are void**, so they neither show nor exclude a regression, and [the reference](../docs/reference/performance.md#the-registry) keeps its figures.
+
+## Every run
+
+The method, settings and faults are those of [the earlier runs](shared-machines.md#method), on 18 and 34 other virtual machines. The ledger's had under 0.03 cores of steal in the 8 s probe.
+
+| 40,000 workers, two cells | `ebfaf09d` | `75ec8c18` |
+|---|---|---|
+| Validity | Valid | **Void**: a fleet process's scheduling delay had a p99 of 89 ms, above 50 |
+| Steal in cores: the surviving ledger machines; the lost one | 0.9, 0.5; 0.2 | 0.3, 1.8; 0.1 |
+| The same for gateways; the fleet | 0.1 to 0.4; 0.1 to 0.6 | 0.5 to 2.5; 0.8 to 2.3 |
+| Samples a second | 4,590 | 4,580 |
+| Step rate | 0.963 | 0.958 |
+| Acknowledgement p50; p99; maximum | 59; 314; 985 ms | 73; 372; 5,902 ms |
+| CPU time per sample: all servers; appliers | 4,524; 680 µs | 4,552; 619 µs |
+| Violations; honest bans | 0; 0 | 0; 0 in 2.45 million samples |
+
+| Overload, three cells | `ebfaf09d` | `1cfeb234` |
+|---|---|---|
+| Validity | Valid | **Void**: that p99 was 344 ms |
+| Steal in cores on the ledger machines | 0.1 to 0.5 | 0.1 to 0.4. Gateways had 0.6 to 3.4 |
+| Samples a second | 11,560 | 13,090 |
+| The worst minute, as a share of the best | 0.56 | 0.80 |
+| Step rate | 0.954 | **0.903** |
+| Median of a seal; of a publication | 0.16; 0.53 s | 0.33; 1.68 s |
+| Acknowledgement p50; p99 | 188 ms; 4.3 s | 263 ms; 5.4 s |
+| Recovery after the machine's loss | 5.0 s | **24.5 s** |
+| Whole groups | 0.74 | 0.76 |
+| Server CPU time per sample | 4.1 ms | 3.9 ms |
+| Violations; honest bans | 0; 0 | 0; 0 in 5.8 million samples |
+
+## Not explained
+
+The learner's calls do not pass through the slow fleet or gateways, so their steal is an unlikely cause of the longer steps. The appliers stayed near saturation, where the earlier pace had left them partly idle for minutes.
+That probably delays each seal and publication, but no run isolated it. Leaders forked three times in the window, against once, which is too rare to lengthen every step.
+The long recovery may come from the fleet's delays, or from the one machine that led all three cells meanwhile. I did not find its cause.
