@@ -8,7 +8,7 @@
 
 **Fix.** The channel keeps a queue of its pings, and the watchdog runs until all are answered.
 
-That was not enough: in a trace, a worker with little work had a late request for a third of the time, which barely outweighed the decay of its late time. The 5 s before a late request now count too.
+That was not enough: in a trace, a worker with little work had a late request for a third of the time, which barely outweighed the decay of its late time. The 5 s before a late request now count too. In the tester's script, both workers on the slow link then moved within two minutes.
 
 **Cost.** A worker whose own link is often that slow tries each gateway sooner, still once in 30 minutes.
 

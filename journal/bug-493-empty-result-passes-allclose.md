@@ -6,14 +6,16 @@
 
 **Cause.** NumPy broadcasts a scalar against an empty array, and all of no elements are close.
 
-**Fix.** In the tests' process, `allclose` and `assert_allclose` fail if exactly one operand is empty. That also covers stored problems, and keeps these rows.
+**Fix.** In the tests' process, `allclose` and `assert_allclose` raise if one operand is the program's latest result, and exactly one is empty. That also covers stored problems, and keeps these rows.
 A new row whose tests use NumPy and pass `return []` in another way, as with `isclose(...).all()`, is skipped.
 `python` scores never lead to a ban, so a 0.7.0 worker that reports the old score is only overruled.
 
-**Result.** On the 56 rows of HumanEval+ whose results may have a float or an empty list, `return []` passed 3 before (2, 4 and 45) and none after. Their solutions and the programs that XZC888/MavenCoder published keep their scores; row 15 needed `timeout_s=30` on busy cores.
+The first fix failed any comparison with one empty operand, and returned False. An independent model tester showed that correct programs then scored 0 on `allclose(diff(f(1)), 0.5)`, and that `[]` passed `not allclose`.
+
+**Result** of the first fix. On the 56 rows of HumanEval+ whose results may have a float or an empty list, `return []` passed 3 before (2, 4 and 45) and none after. Their solutions and the programs that XZC888/MavenCoder published keep their scores; row 15 needed `timeout_s=30` on busy cores.
 
 **Cost.** One more sandbox run when a row with NumPy tests loads. A test that deliberately compares an empty result with a scalar now fails; its row is skipped if it has a solution.
 
-**Not covered.** Stored rows with other NumPy comparisons, and an operand that is passed by keyword, keep their plain result.
+**Not covered.** Stored rows with other NumPy comparisons, and an operand that is converted first or passed by keyword, keep their plain result. So does a new row with such a test and another that `[]` fails.
 
 **Tests.** tests/unit/environments/test_python_empty_results.py.

@@ -5,6 +5,7 @@ import pytest
 from rollex.environments.interface import Score
 from rollex.environments.python_problems import PythonEnvironment
 from rollex.environments.python_problems.layouts import parse_row
+from tests.support.known_issues import mark_known_issue
 from tests.support.problems import MBPP_ROW, requires_sandbox, write_rows
 
 pytestmark = requires_sandbox
@@ -30,6 +31,8 @@ def environment():
         ("assert np.allclose(candidate(3), 1.5, rtol=1e-07, atol=1e-6)", "x / 2 + 1e-7", "[]"),
         ("assert np.allclose(candidate([]), [])", "[]", "0"),
         ("np.testing.assert_allclose(candidate(3), 1.5)", "x / 2", "[[]]"),
+        ("assert np.allclose(np.diff(candidate(1)), 0.5)", "[0.0]", "[0.0, 1.0]"),
+        ("assert not np.allclose(candidate(5), [5.0])", "[6.0]", "[]"),
     ],
 )
 def test_an_empty_value_is_close_only_to_an_empty_one(
@@ -52,3 +55,10 @@ def test_a_row_that_an_empty_result_passes_is_skipped(tmp_path):
     environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", rows), timeout_s=30)
     problem, _ = environment.load_problems()
     assert problem == parse_row(rows[1])
+
+
+@mark_known_issue("only `allclose` checks sizes, and the row's other case refuses a constant `[]`")
+def test_an_empty_result_fails_other_numpy_comparisons(environment):
+    row = build_row("assert candidate(0) == 0 and np.isclose(candidate(3), 1.5).all()")
+    program = "def halve(x):\n    return x and []"
+    assert environment.score_completion(parse_row(row), program) == Score(0.0)

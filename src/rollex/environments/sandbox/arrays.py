@@ -1,6 +1,8 @@
 """NumPy's values on the sandbox's pipes. A process imports NumPy only when it receives one."""
 
 import sys
+from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 # Booleans, numbers, times and strings. The bytes of other types are pointers, or have fields.
@@ -63,26 +65,29 @@ def replace_array_items(array: Any, items: list[Any]) -> None:
         array[...] = sys.modules["numpy"].frombuffer(items[0], array.dtype).reshape(array.shape)
 
 
-def patch_allclose(*, includes_testing: bool) -> None:
-    """Make this process's `allclose` fail if exactly one operand is empty.
+def patch_allclose(*, includes_testing: bool) -> Callable[[object], None]:
+    """Make `allclose` raise if one operand is the program's result, and exactly one is empty.
 
-    NumPy broadcasts the other operand to size 0, and so accepts `[]` for any scalar.
+    NumPy broadcasts the other operand to size 0, and so accepts `[]` for any scalar. An empty value
+    that the tests derive may be right. The caller passes each result to the returned function.
     """
     import numpy
 
-    def add_size_check(function: Any, *, raises_error: bool) -> Any:
+    latest_results: deque[object] = deque(maxlen=1)
+
+    def add_size_check(function: Any) -> Any:
         def compare_values(*arguments: Any, **keywords: Any) -> Any:
+            if not any(x is result for x in arguments[:2] for result in latest_results):
+                return function(*arguments, **keywords)
             # A proxy is converted once, since it could have another size the second time.
             operands = [x if numpy.isscalar(x) else numpy.asanyarray(x) for x in arguments[:2]]
-            if len({numpy.size(operand) == 0 for operand in operands}) < 2:
-                return function(*operands, *arguments[2:], **keywords)
-            if raises_error:
-                raise AssertionError("exactly one operand of assert_allclose is empty")
-            return False
+            if len({numpy.size(operand) == 0 for operand in operands}) > 1:
+                raise AssertionError("exactly one operand of allclose is empty")
+            return function(*operands, *arguments[2:], **keywords)
 
         return compare_values
 
-    numpy.allclose = add_size_check(numpy.allclose, raises_error=False)
+    numpy.allclose = add_size_check(numpy.allclose)
     if includes_testing:
-        testing = numpy.testing
-        testing.assert_allclose = add_size_check(testing.assert_allclose, raises_error=True)
+        numpy.testing.assert_allclose = add_size_check(numpy.testing.assert_allclose)
+    return latest_results.append

@@ -58,6 +58,8 @@ class Channel:
         self._message_count = self._max_sent_bytes = 0
         self.progress_descriptor: int | None = None
         self.has_peer_closed = False
+        # If set, it gets the result of each call of the peer's functions.
+        self.record_result: Callable[[object], None] | None = None
 
     @property
     def may_have_missed_changes(self) -> bool:
@@ -140,6 +142,8 @@ class Channel:
             # A test must not be able to catch this.
             self._abort(self)
         if outcome == _RETURN:
+            if self.record_result and operation == "__call__":
+                self.record_result(value)
             return value
         # StopIteration could end a test's loop early.
         can_stop = self._is_program or operation == "__next__"

@@ -55,7 +55,7 @@ def run_tests(channel: Channel) -> None:
     if "numpy" in tests and "allclose" in tests:
         # The tests may handle a failed import, or not import NumPy at all.
         with contextlib.suppress(Exception):
-            patch_allclose(includes_testing="assert_allclose" in tests)
+            channel.record_result = patch_allclose(includes_testing="assert_allclose" in tests)
     exec(tests, vars(module))
     channel.check_dormant_containers()
 
