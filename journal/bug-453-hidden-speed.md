@@ -18,8 +18,11 @@
 | The same | 1 | 3 s | 0.071 | 0.071 |
 | The same | 1 | 12 s | 0.008, throttled | 0.002, throttled |
 
-With 7 s steps, the losses are attributed to tasks that are too long, and never reach the worker. That case was not traced further.
+**The case with 7 s steps is fixed.** While samples are long, an age-out is charged once its task is won, and no reopened task was ever won. A retry costs a delivery credit. Workers earned and spent all of theirs 3 s before the seal, so every retry aged out, and 369 groups were open after 40 steps. With durations between 2 and 6 s, the withholder was throttled.
 
-**Not fixed.** No attempt was made.
+Now a retry that ages out at no cost to its task returns the credit that it spent. The rise falls from 0.073 to 0.018, the withholder is throttled in 36 of 40 steps, and no honest worker is. Offering such a task again without the secret delay changed nothing.
+The cost is that a worker can hold a reopened task until an excused age-out, and then use the same credit for another. No credit is created.
 
-**Test.** `test_withholder_that_hides_its_speed_is_throttled` in tests/unit/exchange/test_withholding_at_seals.py, whose second case is expected to fail.
+**Not fixed.** No attempt was made at the hidden speed.
+
+**Tests.** `test_withholder_is_throttled_if_retries_are_first_leased_too_late_for_their_step`, and `test_withholder_that_hides_its_speed_is_throttled` in tests/unit/exchange/test_withholding_at_seals.py, whose second case is expected to fail.

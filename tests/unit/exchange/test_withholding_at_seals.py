@@ -77,3 +77,23 @@ def test_withholder_that_reveals_recent_leases_after_the_seal_is_throttled(revea
 def test_withholder_that_reveals_old_leases_after_the_seal_is_throttled(max_lag):
     """Its leases have 24 s before their last seal, and it delivers half of them in 4 s."""
     assert is_withholder_throttled(max_lag, 24 // (max_lag + 1), [(0, 4, 4), (0, 4, 24.1)])
+
+
+def test_withholder_is_throttled_if_retries_are_first_leased_too_late_for_their_step():
+    """Samples take 4 s of a 7 s step, so deliveries earn credits only for leases that age out."""
+    harness = Harness(max_lag=0)
+    *honest, withholder = [harness.add_volunteer(slot_count=8) for _ in range(4)]
+    for _ in range(STEP_COUNT):
+        grants = [(each, each.request_grant(8).leases) for each in [*honest, withholder]]
+        harness.advance_time(4)
+        for volunteer, leases in grants:
+            for lease in leases[:: 2 if volunteer is withholder else 1]:
+                volunteer.submit(lease)
+            volunteer.request_grant(8)
+        harness.verify_all()
+        harness.advance_time(3)
+        harness.consume(allow_partial=True)
+        harness.publish()
+        harness.advance_time()
+        assert not any(harness.state.workers[each.worker_id].throttle_level for each in honest)
+    assert harness.state.workers[withholder.worker_id].throttle_level

@@ -80,8 +80,18 @@ def lose_lease(
         return
     if loss is LeaseLoss.AGED_OUT:
         record_unfinished_length(state, sample, int(session.tokens_per_ms * elapsed_ms))
+        if not failure_weight:
+            _refund_delivery_credit(state, session, sample)
     failure_weight = limit_failure_weight(state, sample, failure_weight)
     reopen_task(state, sample.task_id, sample.worker_id, failure_weight)
+
+
+def _refund_delivery_credit(state: CellState, session: Session, sample: Sample) -> None:
+    """Otherwise every credit can go to retries that start too late for their step."""
+    group = state.get_group(sample.task_id)
+    remaining_ids = tuple(key for key in group.credited_retry_ids if key != sample.sample_id)
+    session.delivery_credit += len(group.credited_retry_ids) - len(remaining_ids)
+    group.credited_retry_ids = remaining_ids
 
 
 def abandon_sample(state: CellState, sample: Sample, loss: LeaseLoss) -> None:

@@ -168,6 +168,8 @@ class Offer:
         for task_id in task_ids:
             sample = create_sample(state, worker, group, task_id, self._version)
             take_open_task(state, group, task_id, sample.sample_id)
+            if is_reopened and self._session.delivery_credit:
+                group.credited_retry_ids += (sample.sample_id,)
             hold_lease(state.scheduling, worker, self._session, sample)
             self._leases.append(reserve_first_tokens(state, sample, self._token_count))
         if not open_ids:

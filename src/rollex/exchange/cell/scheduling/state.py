@@ -129,6 +129,8 @@ class Group(Struct, array_like=True, gc=False):
     # The samples that lost their lease with their session, and those that have resumed it since.
     interrupted_ids: tuple[int, ...] = ()
     resumed_ids: tuple[int, ...] = ()
+    # The samples that were leased for a delivery credit after the group was reopened.
+    credited_retry_ids: tuple[int, ...] = ()
 
 
 class Gateway(Struct, array_like=True):
