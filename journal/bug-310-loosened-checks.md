@@ -53,3 +53,5 @@ In a short history, the checker reported all 110 planted violations that applied
 - An excluded host gets no first votes, so only a planted violation exercises that rule.
 - nginx finishes a response that began before the ban.
 - 0.6.0's reproduction scripts were matched to tests only by name.
+
+On a history with `cell abandon`, four planted violations go undetected (three of C7, and `unread_sample`), since those rules skip their cases there. That is open too.

@@ -1,13 +1,17 @@
 """Background uploads that outlast the 64 most recent step deltas."""
 
 import asyncio
+import contextlib
+from unittest import mock
 
 import pytest
 
+from rollex.learner.bases import BasePublisher
 from rollex.protocol.commands import AddMergedDelta, AddSnapshot, PublishVersion
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.settings import RetentionSettings
 from tests.support.bases import MODEL_BYTES, Machine, SparseRun
+from tests.support.known_issues import mark_known_issue
 
 UPLOAD_VERSION_COUNT = 80
 
@@ -56,3 +60,18 @@ async def test_snapshots_are_stored_and_training_continues(tmp_path, snapshot_co
     assert (uploads.refused_version is None) == (limit_mb is None)
     assert await Machine(run, tmp_path).catch_up()
     await run.learner.close()
+
+
+@mark_known_issue("a base of the latest version frees none of the deltas that the window needs")
+async def test_training_continues_after_the_uploads_were_lost_until_the_limit_was_full():
+    retention = RetentionSettings(disk_limit_mb=2.9 * MODEL_BYTES / 0.8 / 1e6)
+    run = await SparseRun(retention=retention).start_learner()
+    with mock.patch.object(BasePublisher, "follow_version"), pytest.raises(RefusedError):
+        await run.publish_versions(2000)
+    refused_version = run.manifest.version + 1
+    await run.learner.close()
+    await run.start_learner()
+    with contextlib.suppress(RefusedError):
+        await run.publish_versions(1)
+    await run.learner.close()
+    assert run.manifest.version == refused_version
