@@ -58,6 +58,25 @@ The goal was to be no worse than 0.7.0, and to throttle no more honest workers. 
 
 The step rate of `exhaustion` is 0.008 higher. The forged shares of `abuse` overlap, and its throttles are too few to compare.
 
-No commit was isolated as the cause. A candidate for the longer throttles is [the limit of one lease after age-outs](bug-299-gaps-in-defences.md).
+### The cause is not known
+
+`62fee461` extends fewer reservations at a time, so it was compared with its parent in the same way, with `--set duration_s=62 --set measure_until_s=60`. It does not change `idle_suspended`.
+All twelve runs were valid, with no broken promise or honest ban. All failed their criteria, which assume 60 s after the window.
+
+| `idle_suspended` | `b728988d` | `62fee461` |
+|---|---|---|
+| `abuse` | 0.0125, 0.0134, 0.0124 | 0.0135, 0.0129, 0.0121 |
+| `exhaustion` | 0.0140, 0.0143, 0.0135 | 0.0128, 0.0136, 0.0134 |
+
+One run of a third of `exhaustion` at `0d4f1d99`, on three busy cores, was **void** for a scheduling delay of 107 ms. It had a token efficiency of 0.902 and a step rate of 0.971, with no broken promise or honest ban.
+
+```
+rollex bench run benchmarks/workloads/exhaustion.toml --set fleet.worker_count=330 --set fleet.account_count=180 \
+  --set environment.verifier_slots=33 --set environment.weight_egress_mbit_s=1320 \
+  --set learner.min_batch_samples=264 --set learner.max_batch_samples=1386
+```
+
+Three of its 328 honest machines waited as `throttled`, for 1, 3 and 10 slot-seconds. The last two share an account with an adversary, and lost at most two leases.
+So the account's capacity (`compute_account_capacity`) is one candidate for the throttles. [The limit of one lease after age-outs](bug-299-gaps-in-defences.md) is another. Neither was tested.
 
 Three trials of the commands, with 40 to 150 machines for 32 to 80 s on two or three busy cores, were too short for the criteria and missed them. They are no measurements.
