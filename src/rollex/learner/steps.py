@@ -125,7 +125,9 @@ class StepPlanner:
         buffer, free_count = self._buffer, self._max_count - self._sealed_count
         missing_count = max(0, self._min_count - self._sealed_count)
         is_due = time.monotonic() >= self._ends_at
-        if self._has_deferred_expiring_groups and is_due and not missing_count:
+        # At `max_lag = 0` every sample expires, and `ClaimScope.EXPIRING` has none.
+        has_deferred = self._has_deferred_expiring_groups and self._settings.max_lag > 0
+        if has_deferred and is_due and not missing_count:
             return await self._take_deferred_claim(min(free_count, self._batch_size))
         is_burst = self._update_burst()
         self._read_ahead.set_target(0 if is_burst else free_count, self._max_bytes)
@@ -197,7 +199,10 @@ class StepPlanner:
         self._is_final, self._is_drained = True, is_short and expiring_count <= max_count
         min_count = int(self._batch_size < self._settings.group_size)
         count = min(max_count, buffer.sample_count)
-        return await buffer.take_claim(min_count, count, ClaimScope.EXPIRING)
+        claim = await buffer.take_claim(min_count, count, ClaimScope.EXPIRING)
+        # The step may have no room for the next group.
+        self._is_drained |= not (claim.samples or claim.unreadable_sample_ids)
+        return claim
 
     def _compute_end_margin_s(self) -> float:
         """Return how long before the end of the step no further batch may begin.

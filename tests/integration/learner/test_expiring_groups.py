@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from rollex.learner import claims, steps
+from rollex.protocol.commands import ClaimScope
 from tests.support.learners import create_learner_harness
 from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
@@ -96,6 +97,37 @@ async def test_timed_step_that_defers_them_ends_although_its_seals_become_slow(m
             clock.batch_s = 4
             harness.deliver_samples(harness.lease_tasks(32))
     assert sample_ids >= {lease.sample_id for lease in expiring}
+
+
+@pytest.mark.parametrize("max_lag", [0, 1])
+async def test_late_step_that_defers_them_takes_all_that_fit_and_ends(monkeypatch, max_lag):
+    clock = patch_step_clock(monkeypatch, batch_s=0)
+    harness = await create_learner_harness(
+        group_size=4, max_lag=max_lag, min_batch_samples=1, max_batch_samples=32
+    )
+    # As in a run whose fleet has outgrown the step.
+    harness.exchange.state.cell.scheduling.task_limit = 64
+    leases = harness.lease_tasks(40)
+    for _ in range(max_lag):
+        await harness.publish_version()
+    # An expiring part of a group leaves room for no whole one at the step's end.
+    harness.deliver_samples(leases[: 1 if max_lag else 4])
+
+    def defer_groups(planner, *arguments, initialize=steps.StepPlanner.__init__, **keywords):
+        initialize(planner, *arguments, **keywords)
+        planner._has_deferred_expiring_groups = True
+
+    monkeypatch.setattr(steps.StepPlanner, "__init__", defer_groups)
+    sample_count = 0
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        async for batch in harness.learner.stream_batches(duration_s=32):
+            if not sample_count:
+                clock.now_s = 33
+                harness.deliver_samples(leases[4:])
+                if max_lag:
+                    await harness.learner._buffer.add_samples(36, ClaimScope.EXPIRING)
+            sample_count += len(batch.samples)
+    assert sample_count > 32 - 4
 
 
 async def test_timed_step_of_a_busy_trainer_ends_on_time_although_every_claim_is_full(monkeypatch):
