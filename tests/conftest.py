@@ -36,6 +36,12 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: not item.nodeid.startswith(SLOWEST_TEST_PREFIXES))
 
 
+def pytest_collection_finish():
+    """A full garbage collection of the imported modules would pause a test for 0.6 s or more."""
+    gc.collect()
+    gc.freeze()
+
+
 def pytest_collectreport(report):
     """pytest leaves a skipped module half imported. Without it, its importers are skipped too."""
     if report.skipped:

@@ -49,6 +49,7 @@ async def test_files_go_only_to_enrolled_workers_that_are_not_banned(cluster):
     await wait_for_status(cluster, token, 200)
 
 
+@pytest.mark.usefixtures("long_gateway_timeouts")
 async def test_banned_worker_is_disconnected_although_it_sends_the_ledger_nothing(cluster):
     volunteer = cluster.add_volunteer()
     await volunteer.wait_for_running()

@@ -71,6 +71,7 @@ async def test_payload_is_uploaded_once_while_its_write_is_slow(cluster, monkeyp
     assert len(volunteer.link.list_sent(Reveal)) == 1
 
 
+@pytest.mark.usefixtures("long_gateway_timeouts")
 async def test_busy_worker_reconnects_only_when_it_has_a_sample(cluster, monkeypatch):
     monkeypatch.setattr(gateway_policy, "HEARTBEAT_INTERVAL_S", 1000)
     volunteer = cluster.add_volunteer()

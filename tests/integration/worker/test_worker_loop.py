@@ -243,6 +243,7 @@ async def test_worker_leaves_a_dead_or_paused_gateway_and_keeps_its_leases(is_pa
         assert not cluster.state.totals.lost_lease_counts
 
 
+@pytest.mark.usefixtures("long_gateway_timeouts")
 async def test_ledger_outage_causes_no_reconnection():
     async with open_memory_cluster(gateway_count=2) as cluster:
         volunteer = cluster.add_volunteer()
