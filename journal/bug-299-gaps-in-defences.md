@@ -23,6 +23,6 @@ A limit by slot count was rejected, since a worker declares that. In `benchmarks
 
 The group comparison's two gaps were not run. A forger with the true weights evades the comparison by generating its first tokens honestly, and the bound on forgeries assumes no comparison. Floods from many addresses need more than a few keys.
 
-**Expected failures.** `tests/unit/learner/test_group_comparison_gaps.py`, which 0.7.0 had deleted, and `tests/integration/gateway/test_refused_payloads.py`. Withholding and floods have none yet.
+**Expected failures.** `tests/unit/learner/test_group_comparison_gaps.py`, which 0.7.0 had deleted, and `tests/integration/gateway/test_refused_payloads.py`. Also `test_withholder_that_drops_leases_in_every_step_is_throttled` and `test_flood_delays_a_worker_by_few_accepts`.
 
 **Cost of the limit of one lease.** An honest worker that loses 28% of its leases to age-outs delivers about 2 samples in 10 s while throttled, against 4 with the limit of three and 31 unthrottled. An independent model tester measured that in one run each.

@@ -1,4 +1,4 @@
-"""A worker that keeps over a quarter of its leases out of training should be throttled."""
+"""A worker that keeps many of its leases out of training should be throttled."""
 
 import pytest
 
@@ -77,6 +77,15 @@ def test_withholder_that_reveals_recent_leases_after_the_seal_is_throttled(revea
 def test_withholder_that_reveals_old_leases_after_the_seal_is_throttled(max_lag):
     """Its leases have 24 s before their last seal, and it delivers half of them in 4 s."""
     assert is_withholder_throttled(max_lag, 24 // (max_lag + 1), [(0, 4, 4), (0, 4, 24.1)])
+
+
+@pytest.mark.parametrize(
+    "dropped_count",
+    [4, pytest.param(1, marks=mark_known_issue("honest workers lose up to a quarter too"))],
+)
+def test_withholder_that_drops_leases_in_every_step_is_throttled(dropped_count):
+    """It delivers 4 leases in each step, and lets `dropped_count` others age out."""
+    assert is_withholder_throttled(1, 12, [(0, 4, 4), (0, dropped_count, None)])
 
 
 def test_withholder_is_throttled_if_retries_are_first_leased_too_late_for_their_step():

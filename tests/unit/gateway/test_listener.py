@@ -15,6 +15,7 @@ from aiohttp import web
 
 from rollex.gateway import anonymous, handshake_threads, listener
 from rollex.protocol.errors import RollexError
+from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until
 
 
@@ -182,6 +183,21 @@ async def test_address_with_many_connections_delays_another_by_one_accept(server
     server.connect_clients(50, source_host="127.0.0.2")
     await wait_until(lambda: len(server.accepted_ports) == 51)
     assert single.getsockname()[1] in server.accepted_ports[:2]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="requires further loopback addresses")
+@mark_known_issue("before its handshake, a connection has no identity but its address")
+@pytest.mark.parametrize("address_count", [1, 50], ids=["shared address", "many addresses"])
+async def test_flood_delays_a_worker_by_few_accepts(server, address_count):
+    """The worker has the first address of the flood, which goes on after it has connected."""
+    hosts = [f"127.0.0.{1 + index % address_count}" for index in range(50)]
+    for host in hosts:
+        server.connect_clients(1, source_host=host)
+    (worker_port,) = list_ports(server.connect_clients(1))
+    for host in hosts:
+        server.connect_clients(1, source_host=host)
+    await wait_until(lambda: worker_port in server.accepted_ports)
+    assert server.accepted_ports.index(worker_port) < 10
 
 
 async def test_port_in_use_is_reported(server):
