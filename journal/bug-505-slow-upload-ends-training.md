@@ -6,7 +6,7 @@
 
 **Cause.** The reservation covers the step deltas of one snapshot interval. Those that are published during an upload are needed until it ends.
 
-**Fix.** After a refusal for a conflict under `disk_limit_mb`, the learner waits for the running upload, stores what is due at the latest version, and submits the publication once more.
+**Fix.** After a refusal for a conflict under `disk_limit_mb`, the learner waits for the running upload, stores a base if that frees deltas ([bug 511](bug-511-lost-uploads-fill-the-limit.md)), and submits the publication once more.
 
 **Cost.** Training then pauses for up to two rounds of uploads. A limit that is really too small is reported after those, and after a second upload of the step's files.
 

@@ -15,7 +15,14 @@ from msgspec.structs import replace
 from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.staging import Uploader, pin_artifacts
-from rollex.protocol.commands import AddMergedDelta, AddSnapshot, Command, StoredArtifact
+from rollex.protocol.cells import AUDIT_GRACE_VERSIONS, get_oldest_kept_version
+from rollex.protocol.commands import (
+    AddMergedDelta,
+    AddSnapshot,
+    Command,
+    ReserveSpace,
+    StoredArtifact,
+)
 from rollex.protocol.errors import RefusedError, RollexError
 from rollex.protocol.manifests import (
     Artifact,
@@ -24,10 +31,11 @@ from rollex.protocol.manifests import (
     estimate_step_delta_bytes,
     list_snapshots,
 )
+from rollex.protocol.queries import RunView
 from rollex.protocol.records import DiskReservation
 from rollex.weights.cache.routes import find_cheapest_route
-from rollex.weights.cache.sources import ChunkSource
-from rollex.weights.files import store_file
+from rollex.weights.cache.sources import BlobSource
+from rollex.weights.files import fetch_weights, store_file
 from rollex.weights.publisher import merge_route, store_snapshot
 
 logger = logging.getLogger(__name__)
@@ -36,6 +44,8 @@ logger = logging.getLogger(__name__)
 # delta is larger than this share of a snapshot, so the slowest link gets it within one base's time.
 _REPLACEMENT_SHARE = 0.5
 _PIN_TIMEOUT_S = 60.0
+# Deltas vary in size, and sample records grow meanwhile.
+_WINDOW_SPACE_MARGIN = 2
 
 Submit = Callable[[Callable[[Uploader], Awaitable[Command[Any]]]], Awaitable[None]]
 
@@ -49,7 +59,7 @@ class BasePublisher:
     def __init__(
         self,
         ledger: LedgerClient,
-        source: ChunkSource,
+        source: BlobSource,
         submit: Submit,
         reserve_space: Callable[[int, DiskReservation], Awaitable[None]],
         *,
@@ -85,11 +95,21 @@ class BasePublisher:
         if self._task is not None:
             await asyncio.wait([self._task])
 
-    async def finish_due_uploads(self, epoch: int, weights: Weights) -> None:
-        """Wait for the running upload, and then store what is due at the published `weights`."""
+    async def release_step_deltas(self, epoch: int) -> None:
+        """Finish the running upload, and free the deltas that late or lost ones have left.
+
+        The window moves only with a publication, so that takes a base of its oldest version.
+        """
         await self.wait_for_uploads()
-        self.follow_version(epoch, weights)
-        await self.wait_for_uploads()
+        manifest = (await fetch_run(self._ledger)).manifest
+        version = get_oldest_kept_version(manifest.min_context_version)
+        starts = [each.version for each in manifest.artifacts if not each.is_step_delta]
+        start_version = max((each for each in starts if each <= version), default=version)
+        # No space is reserved for a snapshot beside both an older and a newer one.
+        has_space = list_snapshots(manifest.artifacts)[-1].version < version
+        if has_space and version + 1 - start_version >= self._interval:
+            weights = await fetch_weights(self._source, manifest, version)
+            await self._submit(partial(self._build_snapshot_command, epoch, weights))
 
     async def close(self) -> None:
         if self._task is not None:
@@ -106,6 +126,9 @@ class BasePublisher:
             self._next_version = min(base_due, merge_due)
             if version < self._next_version:
                 return
+            is_late = has_disk_limit and version > self._next_version
+            if is_late and not await self._has_window_space(view):
+                return
             # Without space for a copy, the next publication waits for the whole upload.
             with contextlib.suppress(OSError):
                 weights = await copy_mapped_weights(weights)
@@ -113,11 +136,28 @@ class BasePublisher:
             is_merged = await self._add_merged_delta(epoch, base.version, weights)
             if is_merged and version < base_due:
                 return
+            if is_merged and is_late and not await self._has_window_space(view):
+                return
             await self._submit(partial(self._build_snapshot_command, epoch, weights))
             if is_merged:
                 await self._extend_old_deltas(epoch, base.version, weights)
         except (RollexError, OSError) as error:
             logger.warning("no snapshot or merged delta of version %d: %s", weights.version, error)
+
+    async def _has_window_space(self, view: RunView) -> bool:
+        """Return whether the step deltas fit that are added until the window starts at a new base.
+
+        Otherwise that base would only take the space that `release_step_deltas` needs.
+        """
+        version_count = view.settings.context_lag_limit + AUDIT_GRACE_VERSIONS
+        version_count *= _WINDOW_SPACE_MARGIN
+        byte_count = version_count * estimate_step_delta_bytes(view.manifest.artifacts)
+        try:
+            # With `problem_bytes`, the command only checks that so many more bytes fit.
+            await self._ledger.submit(ReserveSpace(DiskReservation(), problem_bytes=byte_count))
+        except RefusedError:
+            return False
+        return True
 
     async def _extend_old_deltas(self, epoch: int, base_version: int, weights: Weights) -> None:
         """Merge from each base before `base_version`, newest first, while the ledger lists one."""

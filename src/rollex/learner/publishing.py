@@ -174,8 +174,7 @@ class Publisher:
         except RefusedError as error:
             if error.reason is not Reason.CONFLICT or not self._get_disk_limit_mb():
                 raise
-            # Step deltas accumulate during a slow upload, and a newer base frees their space.
-            await self.bases.finish_due_uploads(epoch, base)
+            await self.bases.release_step_deltas(epoch)
             await submit_publication()
         await self.bases.wait_until_file_is_unused()
         self.bases.follow_version(epoch, weights)

@@ -1,7 +1,6 @@
 """Background uploads that outlast the 64 most recent step deltas."""
 
 import asyncio
-import contextlib
 from unittest import mock
 
 import pytest
@@ -11,7 +10,6 @@ from rollex.protocol.commands import AddMergedDelta, AddSnapshot, PublishVersion
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.settings import RetentionSettings
 from tests.support.bases import MODEL_BYTES, Machine, SparseRun
-from tests.support.known_issues import mark_known_issue
 
 UPLOAD_VERSION_COUNT = 80
 
@@ -62,16 +60,41 @@ async def test_snapshots_are_stored_and_training_continues(tmp_path, snapshot_co
     await run.learner.close()
 
 
-@mark_known_issue("a base of the latest version frees none of the deltas that the window needs")
-async def test_training_continues_after_the_uploads_were_lost_until_the_limit_was_full():
-    retention = RetentionSettings(disk_limit_mb=2.9 * MODEL_BYTES / 0.8 / 1e6)
+async def fill_limit(snapshot_count, version_count=2000):
+    """Publish without any background upload, at most until the first refusal."""
+    retention = RetentionSettings(disk_limit_mb=snapshot_count * MODEL_BYTES / 0.8 / 1e6)
     run = await SparseRun(retention=retention).start_learner()
-    with mock.patch.object(BasePublisher, "follow_version"), pytest.raises(RefusedError):
-        await run.publish_versions(2000)
-    refused_version = run.manifest.version + 1
+    with (
+        mock.patch.object(BasePublisher, "follow_version"),
+        mock.patch.object(BasePublisher, "release_step_deltas", create=True),
+    ):
+        for _ in range(version_count):
+            try:
+                await run.publish_versions(1)
+            except RefusedError:
+                run.history.pop()
+                break
     await run.learner.close()
+    return run
+
+
+@pytest.mark.parametrize("snapshot_count", [2.3, 2.9])
+@pytest.mark.parametrize("remaining_version_count", [0, 4, 9, 17])
+async def test_training_continues_after_the_uploads_were_lost_until_the_limit_was_full(
+    tmp_path, snapshot_count, remaining_version_count
+):
+    last_version = (await fill_limit(snapshot_count)).manifest.version
+    assert last_version < 2000
+    run = await fill_limit(snapshot_count, last_version - remaining_version_count)
+    limit_bytes, submit = 1e6 * run.settings.retention.disk_limit_mb, run.ledger.submit
+
+    async def submit_within_limit(command, **options):
+        if isinstance(command, AddSnapshot):
+            assert run.state.cell.blobs.pinned_bytes + MODEL_BYTES <= limit_bytes
+        return await submit(command, **options)
+
+    run.ledger.submit = submit_within_limit
     await run.start_learner()
-    with contextlib.suppress(RefusedError):
-        await run.publish_versions(1)
+    await run.publish_versions(40)
     await run.learner.close()
-    assert run.manifest.version == refused_version
+    assert await Machine(run, tmp_path).catch_up()
