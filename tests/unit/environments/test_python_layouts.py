@@ -150,10 +150,17 @@ def test_max_test_count_keeps_the_longest_inputs_in_order():
     assert problem.reference["inputs"] == problem.reference["outputs"] == ["333", "4444"]
 
 
-def test_cases_past_the_size_limit_are_omitted():
+def test_a_row_past_the_size_limit_is_skipped_unless_0_7_0_stored_it(tmp_path, caplog):
     inputs = ["1" * 20_000_000, "2" * 20_000_000, "3"]
-    problem = parse_row(ROW | {"tests": {"inputs": inputs, "outputs": ["a", "b", "c"]}})
-    assert problem.reference["outputs"] == ["a", "c"]
+    row = ROW | {"tests": {"inputs": inputs, "outputs": ["a", "b", "c"]}}
+    environment = create_environment(tmp_path, [row, ROW])
+    assert len(loaded := environment.load_problems()) == 1
+    assert ":1: the cases have 40,000,004 bytes" in caplog.text
+    assert environment.reload_problems(loaded) == loaded
+    stored = [parse_row(each, rules_version=3) for each in (row, ROW)]
+    assert stored[0].reference["outputs"] == ["a", "c"]
+    assert environment.reload_problems(stored) == stored
+    assert parse_row(row, max_test_count=1).reference["outputs"] == ["a"]
 
 
 def test_a_run_of_an_earlier_release_keeps_its_repeated_problems(tmp_path):

@@ -178,7 +178,13 @@ def _read_cases(
     if max_count is not None:
         longest = set(sorted(pairs, key=lambda pair: -len(pair[0]))[:max_count])
         pairs = [pair for pair in pairs if pair in longest]
-    pairs = _limit_size(pairs)
+    if rules_version < 4:
+        pairs = _limit_size(pairs)
+    elif (total_bytes := sum(map(_count_bytes, pairs))) > _MAX_CASE_BYTES:
+        raise UnsolvableRowError(
+            f"the cases have {total_bytes:,} bytes, and the limit is {_MAX_CASE_BYTES:,}; "
+            "remove some from the row, or lower max_test_count"
+        )
     inputs, outputs = map(list, zip(*pairs, strict=True))
     if all(output.strip() in ("", "null") for output in outputs):
         raise UnsolvableRowError("every expected output is empty, so an empty program would pass")
@@ -192,11 +198,15 @@ def _is_truncated(text: str) -> bool:
     return text.endswith("...") and len(text) + text.count("\n") in _TRUNCATED_LENGTHS
 
 
+def _count_bytes(pair: tuple[str, str]) -> int:
+    return sum(len(text.encode()) for text in pair)
+
+
 def _limit_size(pairs: list[tuple[str, str]]) -> list[tuple[str, str]]:
-    """Omit each case that would take the total of those before it past `_MAX_CASE_BYTES`."""
+    """0.7.0 omitted each case that would take the total past `_MAX_CASE_BYTES`."""
     kept, total_bytes = [], 0
     for pair in pairs:
-        size = sum(len(text.encode()) for text in pair)
+        size = _count_bytes(pair)
         if total_bytes + size <= _MAX_CASE_BYTES:
             kept.append(pair)
             total_bytes += size
