@@ -1,6 +1,5 @@
 """Several problem sets in one run, each with an environment of its own."""
 
-import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
@@ -9,6 +8,7 @@ from typing import Any
 import msgspec
 
 from rollex.environments import bind_scorer, iterate_problems, load_environment
+from rollex.environments.affixes import Question, find_shared_question, is_operand
 from rollex.environments.interface import (
     ResumableEnvironment,
     Score,
@@ -22,7 +22,6 @@ from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, Weight
 
 MAX_SET_COUNT = 32
-_WORD = re.compile(r"[\u3040-\u9fff]|(?<![\\\w])[^\W\d_]{2,}")
 
 
 class SetOptions(PluginSpec, frozen=True, forbid_unknown_fields=True):
@@ -123,20 +122,35 @@ def check_held_out_sets(
     if not any(problem_set.is_held_out for problem_set in sets):
         return
     sets_by_key: dict[object, ProblemSet] = {}
+    earlier_sets: list[tuple[ProblemSet, list[Question]]] = []
     remaining = iter(problems)
+
+    def are_compared(first: ProblemSet, second: ProblemSet) -> bool:
+        return first.is_held_out != second.is_held_out and new_set in (None, first)
+
+    def create_error(first: ProblemSet, second: ProblemSet, prompt: str) -> ConfigError:
+        name = first.name if first.is_held_out else second.name
+        return ConfigError(
+            f"held-out set {name!r} shares a prompt with a training set: {prompt[:100]!r}"
+        )
+
     for problem_set in sets:
+        questions = []
         for problem, key in _iterate_keys(list(islice(remaining, problem_set.problem_count))):
-            first_set = sets_by_key.setdefault(key, problem_set)
-            if first_set.is_held_out != problem_set.is_held_out and new_set in (None, first_set):
-                name = first_set.name if first_set.is_held_out else problem_set.name
-                raise ConfigError(
-                    f"held-out set {name!r} shares a prompt with a training set: "
-                    f"{problem.prompt[:100]!r}"
-                )
+            if isinstance(key, Question):
+                questions.append(key)
+            elif are_compared(first_set := sets_by_key.setdefault(key, problem_set), problem_set):
+                raise create_error(first_set, problem_set, problem.prompt)
+        for first_set, first_questions in earlier_sets:
+            if are_compared(first_set, problem_set) and (
+                question := find_shared_question(first_questions, questions)
+            ):
+                raise create_error(first_set, problem_set, question.prompt)
+        earlier_sets.append((problem_set, questions))
 
 
 def _iterate_keys(problems: list[Problem]) -> Iterator[tuple[Problem, object]]:
-    """Yield each prompt, and a key of its question and answer that no template changes.
+    """Yield each prompt, its `Question`, and a key of that which no template changes.
 
     The template is the lines that all `problems` have, such as an instruction or a system message.
     If the other lines are only an operand, the adjacent line states the task and is in the key.
@@ -153,12 +167,15 @@ def _iterate_keys(problems: list[Problem]) -> Iterator[tuple[Problem, object]]:
         yield problem, problem.prompt
         lines = list(filter(None, list_lines(problem)))
         question = " ".join(line for line in lines if line not in template)
-        if question and len(list(islice(_WORD.finditer(question), 2))) < 2:
+        if not question or (answer := _find_answer(problem.reference)) is None:
+            continue
+        answer_digest = compute_digest(msgspec.msgpack.encode(answer))
+        yield problem, Question(problem.prompt, question, answer_digest)
+        if is_operand(question):
             start = next(index for index, line in enumerate(lines) if line not in template)
             task = lines[start - 1] if start else next((x for x in lines if x in template), "")
             question = f"{task} {question}"
-        if question and (answer := _find_answer(problem.reference)) is not None:
-            yield problem, compute_digest(msgspec.msgpack.encode((question, answer)))
+        yield problem, compute_digest(msgspec.msgpack.encode((question, answer_digest)))
 
 
 def _find_answer(reference: Any, *, is_mixed: bool = True) -> object:

@@ -1,15 +1,16 @@
 """Checks of the problems' source files: edits, and overlap with a held-out set."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 
 from rollex.environments import references
-from rollex.environments.mix import MixEnvironment
+from rollex.environments.mix import MixEnvironment, check_held_out_sets
 from rollex.learner.problems import load_problems, reload_problems, store_problems
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.run import PluginSpec
+from rollex.protocol.run import PluginSpec, Problem, ProblemSet
 from rollex.weights.cache.sources import BlobSource
 from tests.support.known_issues import mark_known_issue
 from tests.support.problems import write_rows
@@ -45,10 +46,7 @@ async def test_a_restart_notices_an_edited_file(tmp_path, monkeypatch, has_refer
     assert await reload_problems(spec, run, BlobSource(get_blobs)) != problems.listed
 
 
-@pytest.mark.parametrize(
-    "separator",
-    ["\n", pytest.param(" ", marks=mark_known_issue("bug 498: only whole lines are a template"))],
-)
+@pytest.mark.parametrize("separator", ["\n", " "])
 def test_a_held_out_question_is_found_after_an_instruction(tmp_path, separator):
     copies = [row | {"prompt": f"Solve this problem.{separator}{row['prompt']}"} for row in ROWS]
     options = {"path": write_rows(tmp_path / "exam", copies)}
@@ -59,6 +57,56 @@ def test_a_held_out_question_is_found_after_an_instruction(tmp_path, separator):
     problems, message = mix.load_problems(), ""
     try:
         mix.describe_sets(problems)
+    except ConfigError as error:
+        message = str(error)
+    assert "shares a prompt" in message
+
+
+def build_problems(template, numbers, compute_answer):
+    return [Problem(template.format(n), {"answer": str(compute_answer(n))}) for n in numbers]
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize(
+    ("template", "numbers", "compute_answer", "is_refused"),
+    [
+        ("[INST] Tom has {} cats. Double it. [/INST]", [3, 70], lambda n: 2 * n, True),
+        ("Solve: Tom has {} cats. Double it.", [70, 80], lambda n: 2 * n, False),
+        ("Tom has {} cats. What is twice that?", range(5), lambda n: 2 * n, True),
+        ("Tom has {} cats. Square it.", range(5), lambda n: n * n, False),
+        ("Tom has {} cats. Square it.", [0, 2], lambda n: n * n, False),
+        ("Tom has {} cats. Double it. Square that.", range(3), lambda n: 4 * n * n, False),
+        ("Tom has {} cats. Double it, up to 8.", range(9), lambda n: min(2 * n, 8), False),
+    ],
+)
+def test_an_affix_is_a_template_unless_it_changes_the_task(
+    template, numbers, compute_answer, is_refused, is_reversed
+):
+    groups = [
+        build_problems("Tom has {} cats. Double it.", range(10), lambda n: 2 * n),
+        build_problems(template, numbers, compute_answer),
+    ][:: -1 if is_reversed else 1]
+    sets = [ProblemSet(f"set{i}", len(each), 1.0, bool(i)) for i, each in enumerate(groups)]
+    with pytest.raises(ConfigError, match="'set1' shares") if is_refused else nullcontext():
+        check_held_out_sets(sets, [*groups[0], *groups[1]])
+
+
+@pytest.mark.parametrize("template", ["Solve this. {}", "{} Use a box.", "Q: {} A:"])
+def test_one_training_question_is_found_among_questions_of_one_form(template):
+    training = [Problem("What is 2 + 2?", "4"), Problem("Name a prime.", "2")]
+    held_out = [Problem(template.format(f"What is {n} + 2?"), str(n + 2)) for n in (2, 3)]
+    sets = [ProblemSet("train", 2, 1.0, False), ProblemSet("exam", 2, 1.0, True)]
+    with pytest.raises(ConfigError, match="shares a prompt"):
+        check_held_out_sets(sets, training + held_out)
+
+
+@mark_known_issue("bug 498: one equal answer does not show that two affixes state the same task")
+def test_one_question_is_found_between_two_instructions():
+    problems = build_problems("Solve this. What is {} + 2?", [1, 2], lambda n: n + 2)
+    problems += build_problems("What is {} + 2? Use a box.", [2, 3], lambda n: n + 2)
+    sets, message = [ProblemSet("train", 2, 1.0, False), ProblemSet("exam", 2, 1.0, True)], ""
+    try:
+        check_held_out_sets(sets, problems)
     except ConfigError as error:
         message = str(error)
     assert "shares a prompt" in message

@@ -1,0 +1,73 @@
+"""Finds the questions that two sets share, apart from each set's common prefix and suffix."""
+
+import re
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+_WORD = re.compile(r"[\u3040-\u9fff]|(?<![\\\w])[^\W\d_]{2,}")
+_SENTENCE_END = re.compile(r"[.:?!](?= )|[\u3002\uff01\uff1a\uff1f]")
+# Two tasks on the same operands can have one or two answers in common, such as "yes" and "no".
+_MIN_ANSWER_COUNT = 3
+# Published sets repeat a few questions with other answers.
+_MIN_EQUAL_ANSWER_SHARE = 0.9
+
+
+class Question(NamedTuple):
+    prompt: str
+    # Without the lines that every prompt of the set has.
+    text: str
+    answer_digest: bytes
+
+
+def is_operand(text: str) -> bool:
+    """Whether `text` has fewer than two words, and so states no task."""
+    words = _WORD.finditer(text)
+    return not (next(words, None) and next(words, None))
+
+
+def find_shared_question(
+    questions: Sequence[Question], others: Sequence[Question]
+) -> Question | None:
+    """Return a question that both sets have.
+
+    An affix may state the task, as "Double it." and "Square it." do. So nearly all questions that
+    match must have equal answers. One is then enough if its text only adds to the other's.
+    """
+    questions, others = sorted((questions, others), key=len)
+    questions_by_form = dict(_iterate_forms(questions))
+    matches = {
+        other: questions_by_form[form]
+        for form, other in _iterate_forms(others)
+        if form in questions_by_form
+    }
+    pairs = [pair for pair in matches.items() if pair[0].answer_digest == pair[1].answer_digest]
+    if len(pairs) < _MIN_EQUAL_ANSWER_SHARE * len(matches):
+        return None
+    has_many_answers = len({question.answer_digest for _, question in pairs}) >= _MIN_ANSWER_COUNT
+    for other, question in pairs:
+        shorter, longer = sorted((question.text, other.text), key=len)
+        if has_many_answers or (shorter in longer and not is_operand(shorter)):
+            return question
+    return None
+
+
+def _find_common_prefix(texts: list[str]) -> str:
+    first, last = min(texts, default=""), max(texts, default="")
+    return first[: next((i for i, x in enumerate(first) if x != last[i]), len(first))]
+
+
+def _iterate_forms(questions: Sequence[Question]) -> Iterator[tuple[str, Question]]:
+    """Yield each text whole, without the common affixes, and without only their whole sentences."""
+    prefix = _find_common_prefix([each.text for each in questions])
+    suffix = _find_common_prefix([each.text[len(prefix) :][::-1] for each in questions])[::-1]
+    prefix_ends, suffix_ends = (
+        [match.end() for match in _SENTENCE_END.finditer(affix)] for affix in (prefix, suffix)
+    )
+    starts = {0, len(prefix), *prefix_ends[-1:]}
+    suffix_lengths = {0, len(suffix), *(len(suffix) - end for end in suffix_ends[:1])}
+    for question in questions:
+        text = question.text
+        for start in sorted(starts):
+            for length in sorted(suffix_lengths):
+                if form := text[start : len(text) - length].strip():
+                    yield form, question
