@@ -18,7 +18,6 @@ def sandbox():
     return Sandbox(SandboxLimits(timeout_s=30, memory_mb=512))
 
 
-@mark_known_issue("bug 495: a case beyond the size limit is omitted")
 def test_a_program_that_fails_only_a_large_case_gets_no_reward(monkeypatch):
     monkeypatch.setattr(layouts, "_MAX_CASE_BYTES", 100)
     tests = {"inputs": ["a", "a" * 200], "outputs": ["1", "200"]}
@@ -40,7 +39,25 @@ def test_a_correct_program_scores_1_although_round_trips_use_up_the_time(sandbox
     assert score == Score(1.0)
 
 
-@mark_known_issue("bug 497: an idle container's change is missed if it is undone before a check")
 def test_a_temporary_change_of_an_idle_container_is_seen(sandbox):
     tests = QUERIES.format(50) + "items[0] = 7\nassert sums.get_first() == 0\nitems[0] = 0"
     assert sandbox.run_tests(SUMS, tests, ["f"]) == Score(0.0)
+
+
+@pytest.mark.parametrize(("first", "expected"), [(0, 0.0), (7, 1.0)])
+def test_the_tests_see_a_temporary_change_by_the_program(sandbox, first, expected):
+    tests = f"sums.set_first(7)\nassert items[0] == {first}\nsums.set_first(0)"
+    assert sandbox.run_tests(SUMS, QUERIES.format(50) + tests, ["f"]) == Score(expected)
+
+
+@pytest.mark.parametrize(
+    ("program", "tests"),
+    [
+        ("def g():\n global count\n count += 1", "g()\nassert count == 1"),
+        ("g = bytes(400_000_000).__len__", "assert len(bytes(400_000_000)) == g()"),
+    ],
+)
+def test_a_pass_stands_if_only_one_process_would_fail_it(sandbox, program, tests):
+    """With every container watched, these queries would time out."""
+    sources = f"{SUMS}count = 0\n{program}", QUERIES.format(10000) + tests
+    assert sandbox.run_tests(*sources, ["f", "g", "count"]) == Score(1.0)

@@ -1,5 +1,6 @@
 """NumPy's values on the sandbox's pipes. A process imports NumPy only when it receives one."""
 
+import functools
 import sys
 from collections import deque
 from collections.abc import Callable
@@ -7,6 +8,14 @@ from typing import Any
 
 # Booleans, numbers, times and strings. The bytes of other types are pointers, or have fields.
 _PLAIN_KINDS = "biufcmMSU"
+# The functions of `numpy` and `numpy.testing` that broadcast two operands to compare them.
+_COMPARISONS = (
+    *("allclose", "isclose", "array_equiv", "assert_allclose", "assert_almost_equal"),
+    *("assert_array_almost_equal", "assert_array_equal", "assert_array_less", "assert_equal"),
+)
+_OPERAND_KEYWORDS = ("a", "b", "a1", "a2", "x", "y", "actual", "desired")
+# Each is compared at every message while it is recorded.
+_MAX_EMPTY_RESULT_COUNT = 8
 
 
 def is_array(value: Any) -> bool:
@@ -65,29 +74,62 @@ def replace_array_items(array: Any, items: list[Any]) -> None:
         array[...] = sys.modules["numpy"].frombuffer(items[0], array.dtype).reshape(array.shape)
 
 
-def patch_allclose(*, includes_testing: bool) -> Callable[[object], None]:
-    """Make `allclose` raise if one operand is the program's result, and exactly one is empty.
+def patch_allclose(tests: str) -> Callable[[object], None] | None:
+    """Make NumPy's comparisons raise if an operand is the program's result, and only one is empty.
 
     NumPy broadcasts the other operand to size 0, and so accepts `[]` for any scalar. An empty value
     that the tests derive may be right. The caller passes each result to the returned function.
     """
+    if "numpy" not in tests or not (names := [name for name in _COMPARISONS if name in tests]):
+        return None
     import numpy
 
-    latest_results: deque[object] = deque(maxlen=1)
+    # A reference would keep a large result shared, so earlier results stay only if they are empty.
+    latest_results: list[object] = []
+    empty_results: deque[object] = deque(maxlen=_MAX_EMPTY_RESULT_COUNT)
+
+    def record_result(result: Any) -> None:
+        latest_results[:] = [result]
+        is_sequence = type(result) in (list, tuple)
+        if (is_sequence and not result) or (is_array(result) and not result.size):
+            empty_results.append(result)
+
+    def is_result(value: object) -> bool:
+        return any(value is result for result in (*latest_results, *empty_results))
+
+    def record_conversions(function: Any) -> Any:
+        @functools.wraps(function)
+        def convert_value(*arguments: Any, **keywords: Any) -> Any:
+            array = function(*arguments, **keywords)
+            if is_array(array) and not array.size and any(map(is_result, arguments[:1])):
+                empty_results.append(array)
+            return array
+
+        return convert_value
 
     def add_size_check(function: Any) -> Any:
+        @functools.wraps(function)
         def compare_values(*arguments: Any, **keywords: Any) -> Any:
-            if not any(x is result for x in arguments[:2] for result in latest_results):
+            keys = [key for key in _OPERAND_KEYWORDS if key in keywords]
+            values = [*arguments[:2], *(keywords[key] for key in keys)]
+            # Without an array, `assert_equal` compares containers of any shape, item by item.
+            can_broadcast = function.__name__ != "assert_equal" or any(map(is_array, values))
+            if not (can_broadcast and any(map(is_result, values))):
                 return function(*arguments, **keywords)
             # A proxy is converted once, since it could have another size the second time.
-            operands = [x if numpy.isscalar(x) else numpy.asanyarray(x) for x in arguments[:2]]
-            if len({numpy.size(operand) == 0 for operand in operands}) > 1:
-                raise AssertionError("exactly one operand of allclose is empty")
-            return function(*operands, *arguments[2:], **keywords)
+            operands = [x if numpy.isscalar(x) else numpy.asanyarray(x) for x in values]
+            count = len(operands) - len(keys)
+            keywords.update(zip(keys, operands[count:], strict=True))
+            outcome = function(*operands[:count], *arguments[2:], **keywords)
+            if outcome is not False and len({numpy.size(each) == 0 for each in operands}) > 1:
+                raise AssertionError(f"exactly one operand of {function.__name__} is empty")
+            return outcome
 
         return compare_values
 
-    numpy.allclose = add_size_check(numpy.allclose)
-    if includes_testing:
-        numpy.testing.assert_allclose = add_size_check(numpy.testing.assert_allclose)
-    return latest_results.append
+    for name in names:
+        module = numpy.testing if name.startswith("assert_") else numpy
+        setattr(module, name, add_size_check(getattr(module, name)))
+    for name in ("array", "asarray"):
+        setattr(numpy, name, record_conversions(getattr(numpy, name)))
+    return record_result

@@ -30,6 +30,8 @@ EXIT_INCONCLUSIVE = 66
 # The program cannot send signals, so these come from outside, as from the out-of-memory killer.
 EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 EXIT_KILLED = 67
+# A pass that dormant containers may have caused. The caller repeats the tests in one process.
+EXIT_UNCONFIRMED = 68
 
 
 def serve_program(channel: Channel) -> None:
@@ -52,10 +54,9 @@ def run_tests(channel: Channel) -> None:
     channel.receive_message()
     if not vars(module).keys() >= set(channel.shared_names):
         exit_with_failure(channel)
-    if "numpy" in tests and "allclose" in tests:
-        # The tests may handle a failed import, or not import NumPy at all.
-        with contextlib.suppress(Exception):
-            channel.record_result = patch_allclose(includes_testing="assert_allclose" in tests)
+    # The tests may handle a failed import, or not import NumPy at all.
+    with contextlib.suppress(Exception):
+        channel.record_result = patch_allclose(tests)
     exec(tests, vars(module))
     channel.check_dormant_containers()
 
@@ -105,7 +106,7 @@ def run_process(
         (serve_program if is_program else run_tests)(channel)
     except BaseException:
         exit_with_failure(channel)
-    exit_process(channel, EXIT_PASSED)
+    exit_process(channel, EXIT_UNCONFIRMED if channel.may_have_missed_changes else EXIT_PASSED)
 
 
 if __name__ == "__main__":
