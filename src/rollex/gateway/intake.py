@@ -14,6 +14,7 @@ from rollex.gateway.overload import MAX_LAG_S, SlownessDetector
 from rollex.gateway.queue_delay import QueueDelayMeter
 from rollex.gateway.reveal_window import RevealWindow
 from rollex.gateway.write_interval import WriteInterval
+from rollex.gateway.write_limit import WriteLimit
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.blobs import compute_digest
@@ -51,11 +52,9 @@ _CONCURRENT_WRITES, _CONCURRENT_REVEAL_COMMANDS = 16, 8
 # Beyond this latency, writes are spaced so that slots stay free. After a burst of small ones,
 # reveals would otherwise wait for a slot, which the intake budget takes for a backlog.
 _MAX_UNSPACED_LATENCY_S, _MAX_WRITE_SPACING_S = 1.0, 0.4
+# While even small writes take longer than this, efficient batches are spaced too.
+_MAX_EAGER_LATENCY_S = 2.0
 _MAX_PAYLOADS_PER_WRITE = 256
-_MIN_BYTES_PER_WRITE, _MAX_BYTES_PER_WRITE = 32 * 1024, 512 * 1024
-# Writes shrink until they take this long. On a slow link, the concurrent ones then complete at
-# short intervals and well within the lifetime of their receipts (journal/repair-pacing.md).
-_MAX_WRITE_DURATION_S = 4.0
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
 # Each takes the ledger as long as this many listed IDs.
@@ -112,7 +111,7 @@ class IntakeQueue:
         self._slow_measurement_count = 0
         self._loop_lag_s = 0.0
         self._payload_bytes = 0
-        self._write_limit_bytes: float = _MAX_BYTES_PER_WRITE
+        self._write_limit = WriteLimit()
         self._needs_small_bundles = False
         self._is_submitting_in_order = False
         # An operation may be changed until this changes.
@@ -193,7 +192,8 @@ class IntakeQueue:
             sample = (reveal := self._waiting_reveals.popleft()).sample
             if sample.commit.version >= self.min_context_version:
                 is_batch_ready = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
-                self._reveals.add_item(reveal, is_urgent=is_batch_ready)
+                is_spaced = self._write_limit.latency_s > _MAX_EAGER_LATENCY_S
+                self._reveals.add_item(reveal, is_urgent=is_batch_ready and not is_spaced)
             else:
                 operation = CheckCommit(sample.worker_id, sample.commit)
                 self.submit_operation(operation, partial(self._finish_stale_check, reveal))
@@ -219,14 +219,16 @@ class IntakeQueue:
         self._operations.interval_s = _WRITE_INTERVALS_PER_COMMAND * interval_s
         spacing_s = 2 * (latency_s - _MAX_UNSPACED_LATENCY_S) / _CONCURRENT_WRITES
         self._reveals.interval_s = max(interval_s, min(spacing_s, _MAX_WRITE_SPACING_S))
+        has_waited = False
         while reveals:
-            count = _count_fitting_reveals(reveals, self._write_limit_bytes)
+            count = _count_fitting_reveals(reveals, self._write_limit.size_bytes)
+            has_waited = has_waited or self._write_slots.locked()
             await self._write_slots.acquire()
             self._wait_meter.record_departures(count, _get_loop_time())
-            self._tasks.create_task(self._write_payloads(reveals[:count]))
+            self._tasks.create_task(self._write_payloads(reveals[:count], has_waited))
             reveals = reveals[count:]
 
-    async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
+    async def _write_payloads(self, reveals: list[_PendingReveal], has_waited: bool) -> None:
         """Write each retry as its own bundle: a refused payload stays with its bundle."""
         bundles = [[reveal] for reveal in reveals if reveal.is_retry]
         others, count = [reveal for reveal in reveals if not reveal.is_retry], len(reveals)
@@ -238,11 +240,11 @@ class IntakeQueue:
             compute_digest(blob) if len(bundle) > 1 else bundle[0].sample.payload_digest
             for bundle, blob in zip(bundles, blobs, strict=True)
         ]
-        limit_bytes, started_at = self._write_limit_bytes, time.monotonic()
+        limit_bytes, started_at = self._write_limit.size_bytes, time.monotonic()
         upload = await self.store_calls.track_call(self._blobs.put_blobs(blobs, digests=digests))
         self._write_slots.release()
         size, duration_s = sum(map(len, blobs)), time.monotonic() - started_at
-        self._write_limit_bytes = _scale_write_limit(limit_bytes, size, duration_s)
+        self._write_limit.record_write(size, duration_s, limit_bytes, has_waited=has_waited)
         commands = self._stored_bundles if self._is_submitting_in_order else self._operations
         for bundle, digest in zip(bundles, digests, strict=True):
             samples = [reveal.sample for reveal in bundle]
@@ -296,13 +298,6 @@ def _count_fitting_reveals(reveals: list[_PendingReveal], limit_bytes: float) ->
         if (limit_bytes := limit_bytes - len(reveal.payload)) < 0:
             return max(index, 1)
     return len(reveals)
-
-
-def _scale_write_limit(limit_bytes: float, size: int, duration_s: float) -> float:
-    if size * _MAX_WRITE_DURATION_S >= _MAX_BYTES_PER_WRITE * duration_s:
-        return _MAX_BYTES_PER_WRITE
-    min_bytes = _MIN_BYTES_PER_WRITE if duration_s > _MAX_WRITE_DURATION_S else limit_bytes
-    return max(size * _MAX_WRITE_DURATION_S / duration_s, min_bytes)
 
 
 def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOperation]]:

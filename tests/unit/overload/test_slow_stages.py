@@ -9,6 +9,7 @@ from rollex.admin.status import CellStatus, ClusterStatus
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.protocol.operations import IntakeStage
 from rollex.protocol.settings import RetentionSettings
+from tests.support import intake_overload
 from tests.support.exchange import check_invariants
 from tests.support.intake_overload import Worker, run_cell
 from tests.support.known_issues import mark_known_issue
@@ -185,7 +186,7 @@ def test_latency_is_not_taken_for_a_queue(stage):
 
 @pytest.mark.parametrize(
     ("ledger_latency_ms", "min_rate"),
-    [(10, 110), pytest.param(2500, 35, marks=mark_known_issue("the jump starts a budget"))],
+    [(10, 110), pytest.param(2500, 35, marks=mark_known_issue("the waiting list drains slowly"))],
 )
 def test_long_write_latency_does_not_cut_the_leases(ledger_latency_ms, min_rate):
     """A slow log idles each slot during its next lease's request, which allows 55 a second."""
@@ -197,16 +198,36 @@ def test_long_write_latency_does_not_cut_the_leases(ledger_latency_ms, min_rate)
         assert len(cell.run_for(20).latencies_s) >= 20 * min_rate
 
 
-@pytest.mark.parametrize(
-    "min_rate", [35, pytest.param(90, marks=mark_known_issue("the first rise starts a budget"))]
-)
-def test_varying_write_latency_does_not_cut_the_leases(min_rate):
+def test_varying_write_latency_does_not_cut_the_leases():
     with run_cell(100, 3, 10, gateway_count=1, slot_count=2) as cell:
         cell.run_for(10)
         for latency_ms in [2800, 1800] * 10:
             cell.stages[IntakeStage.STORES].latency_ms = latency_ms
             cell.run_for(4)
-        assert len(cell.run_for(12).latencies_s) >= 12 * min_rate
+        assert len(cell.run_for(12).latencies_s) >= 12 * 90
+
+
+@pytest.mark.parametrize(
+    ("payload_bytes", "gateway_count", "first_fsync_count", "recovery_s"),
+    # The second case nearly fills the write slots, so its budget outlasts the first backlog.
+    [(1000, 1, 3, 15), (16_000, 2, 2, 40)],
+)
+def test_slow_group_commits_keep_the_full_rate(
+    monkeypatch, payload_bytes, gateway_count, first_fsync_count, recovery_s
+):
+    monkeypatch.setattr(intake_overload, "_PAYLOAD_BYTES", payload_bytes)
+    with run_cell(130, 3, 10, gateway_count=gateway_count, slot_count=2) as cell:
+        cell.run_for(20)
+        fsync_ms, world = 2500, cell.world
+        resumed_at_ms = world.now + first_fsync_count * fsync_ms
+
+        def compute_write_duration_ms(_sample_count):
+            """A write waits for the fsync in progress, and then for its own."""
+            return max(resumed_at_ms, (world.now // fsync_ms + 2) * fsync_ms) - world.now
+
+        cell.stages[IntakeStage.STORES].add_work = compute_write_duration_ms
+        cell.run_for(recovery_s)
+        assert len(cell.run_for(15).latencies_s) >= 15 * 115
 
 
 def test_delay_that_samples_do_not_cause_does_not_stop_the_leases():

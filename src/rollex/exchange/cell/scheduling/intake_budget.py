@@ -18,6 +18,12 @@ _APPLY_DELAY_SMOOTHING_MS = 400
 # Without a backlog, a higher latency or such an apply delay may have other causes than the samples,
 # such as a slow fsync. It is congestion only while there is a budget, and only for this long.
 _MAX_LATENCY_MS, _LATENCY_TRIAL_MS = 700, 120_000
+# Reductions drain a queue within this many lease durations. A latency that outlasts them is fixed.
+_TRIAL_DURATIONS = 3
+# When a fixed latency rises, reveals wait for a write for about as long, up to this.
+_MAX_TRANSIENT_BACKLOG_MS = 8000
+# A budget is cancelled if its first backlog ends within this multiple of that time.
+_TRANSIENT_RATIO = 1.5
 # Congestion starts the budget once it has lasted this long while samples were acknowledged.
 _START_AFTER_MS = 2000
 _STALL_TIMEOUT_MS = 2000
@@ -101,7 +107,11 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
     if (elapsed_ms := state.time_ms - budget.updated_at_ms) < _UPDATE_INTERVAL_MS:
         return
     applied_count, lost_count = _count_ended_leases(state, tick)
+    backlog_ms = budget.backlog_ms
     delay_ms, has_backlog = _measure_delay(state, tick, elapsed_ms)
+    if not budget.backlog_ms and _is_false_start(state, backlog_ms):
+        budget.max_sample_id, delay_ms = None, 0
+        budget.cancellable_from_ms = state.time_ms + _LATENCY_TRIAL_MS
     checksum_delay_ms = min(
         max(tick.apply_delay_ms, _MIN_CHECKSUM_DELAY_MS), _MAX_CHECKSUM_DELAY_MS
     )
@@ -126,15 +136,13 @@ def update_intake_budget(state: CellState, tick: Tick) -> None:
         credit = max(credit, 0.0)
     if is_intake_budget_spent(state):
         budget.spent_at_ms = state.time_ms
-    # A lease's duration includes its reveal's delay.
-    lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS)
-    lease_ms += budget.lag_ms
+    lease_ms = _get_lease_ms(state)
     budget.drained_ms *= max(0.0, 1 - elapsed_ms / lease_ms)
     earned_count = float(applied_count)
     if not delay_ms:
         earned_count *= 1 + _compute_growth(budget, lease_ms)
     elif (is_standing := budget.congested_ms >= standing_ms) or delay_ms > _MAX_BURST_DELAY_MS:
-        if is_standing and budget.backlog_ms >= _START_AFTER_MS:
+        if is_standing and _has_lasting_backlog(budget):
             if budget.is_recovering:
                 # The earlier rate is still out of reach.
                 budget.peak_capacity_per_ms, budget.is_recovering = 0.0, False
@@ -205,8 +213,10 @@ def _measure_delay(state: CellState, tick: Tick, elapsed_ms: int) -> tuple[int, 
     is_slow = budget.latency_ms > _MAX_LATENCY_MS or budget.apply_delay_ms > _MAX_BACKLOG_MS
     # At a high latency, single reports show a wait by chance. Only a lasting one proves a queue.
     budget.backlog_ms = budget.backlog_ms + elapsed_ms if has_backlog else 0
-    if budget.backlog_ms >= _START_AFTER_MS or not is_slow:
+    if _has_lasting_backlog(budget) or not is_slow:
         budget.queue_seen_at_ms = state.time_ms
+    if _has_fixed_latency(state):
+        return 0, False
     is_queue = 0 < state.time_ms - budget.queue_seen_at_ms <= _LATENCY_TRIAL_MS
     if not (has_backlog or (is_queue and budget.max_sample_id is not None)):
         return 0, False
@@ -216,6 +226,41 @@ def _measure_delay(state: CellState, tick: Tick, elapsed_ms: int) -> tuple[int, 
     vote = 1 if stage is budget.stage else -1
     budget.stage_vote_count = min(budget.stage_vote_count + vote, _MAX_STAGE_VOTES)
     return max(budget.latency_ms, budget.lag_ms), has_backlog
+
+
+def _is_false_start(state: CellState, backlog_ms: int) -> bool:
+    """Return whether a rise of the latency explains the backlog that has just ended.
+
+    An overload by short leases may look alike, so the next budget is not cancelled.
+    """
+    budget = state.scheduling.intake
+    max_ms = _TRANSIENT_RATIO * min(budget.latency_ms, _MAX_TRANSIENT_BACKLOG_MS)
+    return (
+        state.time_ms - budget.started_at_ms < backlog_ms < max_ms
+        and state.time_ms >= budget.cancellable_from_ms
+        and max(budget.apply_delay_ms, budget.lag_ms) <= _MAX_BACKLOG_MS
+    )
+
+
+def _has_lasting_backlog(budget: IntakeBudget) -> bool:
+    transient_ms = min(budget.latency_ms, _MAX_TRANSIENT_BACKLOG_MS)
+    return budget.backlog_ms >= max(transient_ms, _START_AFTER_MS)
+
+
+def _has_fixed_latency(state: CellState) -> bool:
+    """Return whether the latency has stayed high through its trial, with no queue in sight."""
+    budget = state.scheduling.intake
+    trial_ms = min(_TRIAL_DURATIONS * _get_lease_ms(state), _LATENCY_TRIAL_MS)
+    return (
+        state.time_ms - budget.queue_seen_at_ms > trial_ms
+        and max(budget.apply_delay_ms, budget.lag_ms) <= _MAX_BACKLOG_MS
+    )
+
+
+def _get_lease_ms(state: CellState) -> float:
+    """A lease's duration includes its reveal's delay."""
+    lease_ms = min(max(state.scheduling.mean_lease_ms, _MIN_LEASE_MS), _MAX_LEASE_MS)
+    return lease_ms + state.scheduling.intake.lag_ms
 
 
 def _merge_gateway_delays(state: CellState) -> IntakeDelay:
@@ -249,7 +294,7 @@ def _count_congestion(state: CellState, delay_ms: int, elapsed_ms: int) -> None:
     if not delay_ms:
         budget.congested_ms = 0
         # A queue in a store may be growing already.
-        is_low = budget.latency_ms <= _MAX_BACKLOG_MS
+        is_low = budget.latency_ms <= _MAX_BACKLOG_MS or _has_fixed_latency(state)
         budget.quiet_ms += elapsed_ms if is_low else elapsed_ms // _CONGESTION_WEIGHT
     elif state.time_ms - budget.acknowledged_at_ms < _STALL_TIMEOUT_MS:
         elapsed_ms = min(elapsed_ms, _STALL_TIMEOUT_MS // 2)

@@ -188,6 +188,8 @@ class IntakeBudget(Struct):
     checksum_time_ms: int = 0
     # For how long there has been a backlog without a break.
     backlog_ms: int = 0
+    # After a budget was cancelled as a false start, none is until this time.
+    cancellable_from_ms: int = 0
 
 
 class DiskPace(Struct):
