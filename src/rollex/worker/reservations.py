@@ -267,8 +267,14 @@ class Reserver:
 
         job = assignment.job
         segments = job.reservations
-        if segments[-1].version == self._replaced_version != version:
-            segments = extend(segments, segments[-1].version, switch_position)
+        last_version, old_version = segments[-1].version, self._replaced_version
+        # Until the switch only `old_version` is decoded, so a lease that missed it would idle.
+        if (
+            old_version is not None
+            and last_version <= old_version < version
+            and old_version in (last_version, self.lease_version)
+        ):
+            segments = extend(segments, old_version, switch_position)
         segments = extend(segments, version, max(token_count, count_tokens(segments) + 1))
         if segments != job.reservations:
             assignment.job = replace(job, reservations=segments)

@@ -132,7 +132,8 @@ async def test_memory_of_generated_programs_does_not_shrink_the_batch(
     assert machine._settings == msgspec.structs.replace(settings, **expected)
 
 
-def test_lease_that_missed_a_version_gets_no_more_tokens_on_its_old_one():
+def extend_lease_that_missed_a_version(*, has_old_tokens):
+    """A lease on version 8 gets a slot during a switch from 9 to 10, which is due in 7 s."""
     runner = Mock(slot_count=4, is_stepwise=True)
     runner.progress = Mock(tokens_per_s=10.0, estimate_token_count=Mock(return_value=20))
 
@@ -148,6 +149,18 @@ def test_lease_that_missed_a_version_gets_no_more_tokens_on_its_old_one():
     reserver.add_lease(waiting)
     for version in (8, 9, 10):
         reserver.follow_version([running] * (version == 10), version, 0.01, 0.0)
+    reserver.follow_version([running] * has_old_tokens, 10, 0.01, 0.0)
     reserver.extend_leases([waiting], 10, 0.01, 0.0)
-    assert waiting.job.reservations[0] == Segment(8, 20)
-    assert [segment.version for segment in waiting.job.reservations] == [8, 10]
+    return waiting.job.reservations
+
+
+def test_lease_that_missed_a_version_gets_no_more_tokens_on_its_old_one():
+    reservations = extend_lease_that_missed_a_version(has_old_tokens=False)
+    assert reservations[0] == Segment(8, 20)
+    assert [segment.version for segment in reservations] == [8, 10]
+
+
+def test_lease_that_missed_a_version_decodes_with_the_batch_until_the_switch():
+    *old_segments, last_segment = extend_lease_that_missed_a_version(has_old_tokens=True)
+    assert old_segments == [Segment(8, 20), Segment(9, 70)]
+    assert last_segment.version == 10
