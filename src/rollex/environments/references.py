@@ -82,6 +82,8 @@ class SpooledProblems(Sequence[Problem]):
     def __init__(self, listed: list[Problem], file: ReferenceFile | None = None) -> None:
         self.listed = listed
         self.file = file
+        # See `Run.source_digests`.
+        self.source_digests: dict[str, str] = {}
 
     def __len__(self) -> int:
         return len(self.listed)

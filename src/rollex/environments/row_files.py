@@ -78,6 +78,17 @@ def iterate_rows(
         raise ProblemFileError(f"cannot read {name}: {error}") from error
 
 
+def compute_source_digest(path: str) -> str | None:
+    """Return the `sha256` of `iterate_rows`, or None if `path` names no regular file."""
+    full_path = Path(path).expanduser()
+    try:
+        names = [str(full_path)] if full_path.exists() else _list_matches(full_path)
+        names = [name for name in names if Path(name).is_file()]
+        return _hash_files(names) if names else None
+    except OSError as error:
+        raise ProblemFileError(f"cannot read {path}: {error}") from error
+
+
 def _list_matches(pattern: Path) -> list[str]:
     """The name of an existing directory, such as `data [v2]`, is no pattern."""
     if directory := next((each for each in pattern.parents if each.is_dir()), None):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Iterator, Mapping
 from itertools import islice
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from rollex.environments import iterate_new_problems, load_environment
 from rollex.environments.interface import ResumableEnvironment
 from rollex.environments.mix import MixEnvironment
 from rollex.environments.references import SpooledProblems, get_location, spool_problems
+from rollex.environments.row_files import compute_source_digest
 from rollex.ledger.client.staging import Uploader
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.errors import Reason, RefusedError
@@ -37,16 +39,42 @@ class ProblemFiles(NamedTuple):
 
 
 def load_problems(spec: PluginSpec) -> SpooledProblems:
+    # Before the load, so that an edit during it is noticed later.
+    digests = {path: compute_source_digest(path) for path in _find_paths(spec.options)}
     problems = spool_problems(iterate_new_problems(spec))
     if not problems:
         raise RefusedError(Reason.MALFORMED, f"{spec.name} has no problems")
+    if problems.file is not None:
+        problems.source_digests = {path: digest for path, digest in digests.items() if digest}
     return problems
+
+
+def check_source_files(source_digests: Mapping[str, str]) -> None:
+    """Refuse an edited source of large references. A deleted one is not needed."""
+    for path, expected in source_digests.items():
+        if (digest := compute_source_digest(path)) not in (None, expected):
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"{path} has the SHA-256 {digest}, but the run's problems were loaded from "
+                f"{expected}; restore it, or move it away to keep the stored problems. Other "
+                "rows need a new problem set or a new run",
+            )
+
+
+def _find_paths(options: Mapping[str, object]) -> Iterator[str]:
+    """Yield the `path` option of an environment, or that of each set of a mix."""
+    for key, value in options.items():
+        if isinstance(value, Mapping):
+            yield from _find_paths(value)
+        elif key == "path" and isinstance(value, str):
+            yield value
 
 
 async def reload_problems(spec: PluginSpec, run: Run, source: BlobSource) -> list[Problem]:
     """Loading gigabytes of references again would delay every restart by minutes."""
     if run.references is not None:
-        _logger.info("using the run's stored problems; their source files are not read again")
+        await asyncio.to_thread(check_source_files, run.source_digests)
+        _logger.info("using the run's stored problems; their source files are not parsed again")
         return decode_problems(await fetch_file(source, run.problems))
     environment = await asyncio.to_thread(load_environment, spec)
     if not isinstance(environment, ResumableEnvironment):

@@ -136,7 +136,14 @@ class Publisher:
             )
             problems_hash, count = compute_digest(encode_problems(problems.listed)), len(problems)
             run = Run(
-                description, files.problems, problems_hash, count, sets, cases, files.references
+                description,
+                files.problems,
+                problems_hash,
+                count,
+                sets,
+                cases,
+                files.references,
+                problems.source_digests,
             )
             publication = await self._store_version(
                 uploader, self._store_snapshot(uploader, weights), weights, initial

@@ -68,6 +68,8 @@ class Run(Struct, frozen=True):
     scoring_cases: ScoringCases = ScoringCases()
     # The references that `problems` has only the locations of.
     references: StoredFile | None = None
+    # With `references`: by `path` option, the SHA-256 of the files that were loaded.
+    source_digests: dict[str, str] = {}
 
     def list_additions(self) -> list[AddedProblems]:
         return [each.added for each in self.problem_sets if each.added is not None]

@@ -89,6 +89,8 @@ class AddedProblems(Struct, frozen=True):
     scoring_cases: ScoringCases = ScoringCases()
     # The references that `problems` has only the locations of.
     references: StoredFile | None = None
+    # With `references`: by `path` option, the SHA-256 of the files that were loaded.
+    source_digests: dict[str, str] = {}
 
 
 class ProblemSet(Struct, frozen=True):

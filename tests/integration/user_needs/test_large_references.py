@@ -1,10 +1,13 @@
 """References beyond the inline total reach verifiers one at a time, and never workers."""
 
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
 from rollex import ConfigError, RefusedError, connect_learner
 from rollex.cluster.local.processes import LocalCluster
+from rollex.environments import references
 from rollex.environments.references import MAX_INLINE_TOTAL_BYTES, SpooledProblems
 from rollex.ledger.client.blobs import BlobClient
 from rollex.protocol.payloads import decode_payload
@@ -13,6 +16,7 @@ from rollex.protocol.run import PluginSpec
 from tests.integration.user_needs.test_task_changes import has_both_cells, train_until
 from tests.support.cluster import SYNTHETIC_RUN, build_trainer_state, start_worker
 from tests.support.plugins import LargeEnvironment, install_plugins
+from tests.support.problems import write_rows
 
 INLINE_COUNT = MAX_INLINE_TOTAL_BYTES // 1_000_000
 
@@ -90,3 +94,29 @@ async def test_problems_that_exceed_the_disk_limit_are_refused(tmp_path, monkeyp
         await client.add_problem_set("small", name="large", options={"problem_count": 2})
         await start_worker(cluster, "laptop", "ana")
         await train_until(client, lambda _: client.step >= 2)
+
+
+async def test_edited_source_is_refused_and_a_deleted_one_is_not_needed(tmp_path, monkeypatch):
+    monkeypatch.setattr(references, "MAX_INLINE_TOTAL_BYTES", 0)
+    monkeypatch.setattr(references, "MAX_SMALL_REFERENCE_BYTES", 0)
+    rows = [{"prompt": f"What is {number} + 1?", "answer": number + 1} for number in range(4)]
+    first_path = Path(write_rows(tmp_path / "first", rows[:2]))
+    write_rows(tmp_path / "part-0", rows[2:3])
+    sets = {"a": {"name": "math", "options": {"path": str(first_path)}}}
+    added = {"name": "math", "options": {"path": str(tmp_path / "part-*")}}
+    overrides = SYNTHETIC_RUN | {"run.environment": {"name": "mix", "options": sets}}
+    cluster = LocalCluster(tmp_path / "run", overrides=overrides)
+    async with cluster, connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_trainer_state(0))
+        await client.add_problem_set("b", **added)
+        await client.open_session(None)
+        await client.add_problem_set("b", **added)
+        write_rows(tmp_path / "part-1", rows[3:])
+        with pytest.raises(RefusedError, match=r"part-\* has the SHA-256"):
+            await client.add_problem_set("b", **added)
+        write_rows(tmp_path / "first", [rows[0], rows[1] | {"answer": 3}])
+        with pytest.raises(RefusedError, match="has the SHA-256"):
+            await client.open_session(None)
+        first_path.unlink()
+        await client.open_session(None)
+        assert len(client.problems) == 3

@@ -109,6 +109,7 @@ def _omit_references(run: Run) -> Run:
         problem_sets=problem_sets,
         scoring_cases=ScoringCases(),
         references=None,
+        source_digests={},
     )
 
 
