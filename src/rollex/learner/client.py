@@ -261,6 +261,7 @@ class LearnerClient(LoopOwner):
             self.step,
             sample_count,
             time.monotonic() - started_at,
+            self._batches.count_missing_samples,
         )
         queue = self._seal_queue
         planner.is_trainer_collecting = queue.is_trainer_collecting and not screen

@@ -3,7 +3,7 @@
 from rollex.learner.batches import Batch, Rank, create_batch
 from rollex.learner.supply import SampleSupply
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.batches import CommittedBatch, assign_batches
+from rollex.protocol.batches import CommittedBatch, assign_batches, count_missing_samples
 from rollex.protocol.errors import CorruptDataError, Reason, RefusedError
 from rollex.protocol.queries import ListBatches
 from rollex.protocol.settings import RunSettings
@@ -51,6 +51,12 @@ class StepBatches:
         assignments = {index: (committed[index], positions) for index, positions in ranges.items()}
         self._final_assignments = assignments if self._is_published else None
         return assignments
+
+    async def count_missing_samples(self) -> int:
+        """Return what the other ranks have yet to seal of their shares of `min_batch_samples`."""
+        batches = await self._ledger.query(self._query)
+        counts = count_missing_samples(batches, self._settings, self._rank.count)
+        return sum(max(0, count) for rank, count in enumerate(counts) if rank != self._rank.index)
 
     async def read_batch(self, index: int, batch: CommittedBatch, positions: range) -> Batch:
         samples, statistics, baselines = await self._supply.replay_batch(batch, positions)

@@ -5,13 +5,14 @@ import logging
 import math
 import sys
 import time
+from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
 from rollex.learner.batches import Claim, Rank
 from rollex.learner.claims import POLL_S, ClaimBuffer
 from rollex.learner.read_ahead import ReadAhead
-from rollex.protocol.batches import compute_rank_share
+from rollex.protocol.batches import compute_rank_share, compute_share_unit
 from rollex.protocol.commands import ClaimScope
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.settings import RunSettings
@@ -57,6 +58,7 @@ class StepPlanner:
     """Plans one rank's part of `step`, of which it has already sealed `sealed_count` samples.
 
     The trainer has taken `replay_s` to train on those again, which counts toward `duration_s`.
+    `count_reserved_samples` returns what the other ranks lack for their minimum.
     """
 
     def __init__(
@@ -69,6 +71,7 @@ class StepPlanner:
         step: int,
         sealed_count: int,
         replay_s: float,
+        count_reserved_samples: Callable[[], Awaitable[int]],
     ) -> None:
         self._buffer = buffer
         self._read_ahead = read_ahead
@@ -105,6 +108,11 @@ class StepPlanner:
         self._is_supply_limited = False
         # If so, the step must not end before a claim has taken the last of them.
         self._has_deferred_expiring_groups = False
+        self._count_reserved_samples = count_reserved_samples
+        # An upper bound of its result. In a step of fixed length, pacing divides the samples.
+        others_min_count = settings.min_batch_samples - self._min_count
+        self._reserved_count = 0 if options.duration_s else others_min_count
+        self._share_unit = compute_share_unit(settings, rank.count)
 
     async def take_claim(self) -> Claim | None:
         """Return the samples to seal next, or None when the step is over."""
@@ -130,11 +138,21 @@ class StepPlanner:
         if has_deferred and is_due and not missing_count:
             return await self._take_deferred_claim(min(free_count, self._batch_size))
         is_burst = self._update_burst()
-        self._read_ahead.set_target(0 if is_burst else free_count, self._max_bytes)
+        is_buffer_low = buffer.sample_count < 2 * self._batch_size
+        if is_buffer_low and self._count_allowed_samples(missing_count) < free_count:
+            self._reserved_count = await self._count_reserved_samples()
+        target_count = min(free_count, self._count_allowed_samples(missing_count))
+        self._read_ahead.set_target(0 if is_burst else target_count, self._max_bytes)
         await self._wait_for_samples()
         scope = ClaimScope.EXPIRING if is_burst else self._choose_scope()
-        self._claimed_at, self._is_final = time.monotonic(), scope is not ClaimScope.COMPLETE
         max_count = min(free_count, self._batch_size, timely_count)
+        if (allowed_count := self._count_allowed_samples(missing_count)) < free_count:
+            if allowed_count:
+                max_count = min(max_count, allowed_count)
+            else:
+                scope = ClaimScope.EXPIRING
+            self._read_ahead.set_target(allowed_count - max_count, self._max_bytes)
+        self._claimed_at, self._is_final = time.monotonic(), scope is not ClaimScope.COMPLETE
         # Otherwise the buffer's own claim has room for the expiring groups, or a later one has.
         is_buffer_full = buffer.sample_count >= (1 if max_count == free_count else max_count)
         needs_no_claim = is_burst and self._has_expiring_groups()
@@ -160,7 +178,9 @@ class StepPlanner:
         self._backlog_count = (
             self._count_ready_samples() if missing_count else self._backlog_count - claimed_count
         )
-        self._read_ahead.set_target(0 if is_burst else free_count - claimed_count, self._max_bytes)
+        allowed_count = self._count_allowed_samples(max(0, missing_count - claimed_count))
+        target_count = min(free_count - claimed_count, allowed_count)
+        self._read_ahead.set_target(0 if is_burst else target_count, self._max_bytes)
         return claim
 
     async def take_claim_ahead(self, unsealed_count: int) -> Claim | None:
@@ -203,6 +223,18 @@ class StepPlanner:
         # The step may have no room for the next group.
         self._is_drained |= not (claim.samples or claim.unreadable_sample_ids)
         return claim
+
+    def _count_allowed_samples(self, missing_count: int) -> int:
+        """Return how many samples the rank may take without those that other ranks lack."""
+        if not self._reserved_count:
+            return sys.maxsize
+        # A rank's minimum may end inside a group, which it then takes whole.
+        own_count = missing_count and missing_count + self._share_unit - 1
+        own_count = max(own_count, self._buffer.sample_count)
+        surplus_count = self._count_ready_samples() - own_count - self._reserved_count
+        # The other ranks may be claiming their part of it.
+        group_count = max(0, surplus_count) // self._rank_count // self._settings.group_size
+        return own_count + group_count * self._settings.group_size
 
     def _compute_end_margin_s(self) -> float:
         """Return how long before the end of the step no further batch may begin.

@@ -147,6 +147,20 @@ def compute_rank_share(sample_count: int, settings: RunSettings, rank: int, rank
     return _divide_samples(sample_count, compute_share_unit(settings, rank_count), rank, rank_count)
 
 
+def count_missing_samples(
+    batches: list[CommittedBatch], settings: RunSettings, rank_count: int
+) -> list[int]:
+    """Return by rank its share of `min_batch_samples`, less what it has sealed in `batches`."""
+    missing_counts = [
+        compute_rank_share(settings.min_batch_samples, settings, rank, rank_count)
+        for rank in range(rank_count)
+    ]
+    for batch in batches:
+        if batch.rank_count == rank_count:
+            missing_counts[batch.batch_id.rank] -= batch.sample_count
+    return missing_counts
+
+
 def compute_share_unit(settings: RunSettings, rank_count: int) -> int:
     """Ranks take single samples if a step may have too few groups for all of them."""
     has_enough_groups = settings.min_batch_samples >= settings.group_size * rank_count

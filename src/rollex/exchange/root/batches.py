@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from rollex.exchange.root.learner import check_epoch, count_known_batches
 from rollex.exchange.root.reward_priors import record_step_rewards
 from rollex.exchange.root.state import RootState
-from rollex.protocol.batches import BatchId, CommittedBatch, StepPhase, compute_rank_share
+from rollex.protocol.batches import BatchId, CommittedBatch, StepPhase, count_missing_samples
 from rollex.protocol.cells import StepDeficit
 from rollex.protocol.commands import FinishStep
 from rollex.protocol.errors import Reason, RefusedError
@@ -111,16 +111,7 @@ def _compute_step_phase(state: RootState) -> StepPhase:
 
 
 def _count_missing_samples(state: RootState) -> list[int]:
-    """Return by rank its share of `min_batch_samples`, less what it has sealed in the open step."""
-    settings, rank_count = state.settings, state.rank_count
-    missing_counts = [
-        compute_rank_share(settings.min_batch_samples, settings, rank, rank_count)
-        for rank in range(rank_count)
-    ]
-    for batch in state.batches[state.version]:
-        if batch.rank_count == rank_count:
-            missing_counts[batch.batch_id.rank] -= batch.sample_count
-    return missing_counts
+    return count_missing_samples(state.batches[state.version], state.settings, state.rank_count)
 
 
 def _check_seal_count(state: RootState, rank: int, seal_count: int) -> None:
