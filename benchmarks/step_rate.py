@@ -288,7 +288,8 @@ def create_client(cells, payloads, calls):
     connections = [Connection(cell, payloads, calls) for cell in cells]
     root, *others = (CellClients(connection, connection) for connection in connections)
     client = LearnerClient(cells[0].settings, root.ledger, root.blobs, remote_cells=others)
-    client._load_run = AsyncMock(return_value=SimpleNamespace(settings=client.settings))
+    view = SimpleNamespace(settings=client.settings, run=cells[0].state.run)
+    client._load_run = AsyncMock(return_value=view)
     client._stored = SimpleNamespace(
         fetch_missing=AsyncMock(), problems=[None] * 100_000, get_set_name=lambda _: ""
     )
