@@ -12,6 +12,8 @@
 
 With prompts of 2,000 tokens and completions of 16, one `huggingface` core had time for 72 samples. It now delivered 54 and lost only its first 12, against 12 and 54 before. With completions of 200 it delivered 34 of 48 and lost 29, since decoding then dominates. One run each, on a busy machine.
 
-**Cost.** At most an eighth of the throughput. The first batch is taken before any measurement, and can still age out.
+**Cost.** At most an eighth of the throughput.
+
+**Still open.** The first batch is taken before any measurement, and can still age out, once per start of an engine. A slow start was considered and not built: short prompts give no estimate, so the batch would have to grow with finished samples, which would leave every machine mostly idle for its first few long samples. `tests/unit/policies/int8/test_first_batch.py` has the expected failure.
 
 **Tests.** `test_long_prompts_lower_the_batch` in tests/unit/policies/int8/test_policy.py and in tests/unit/policies/test_huggingface.py; `test_step_starts_only_some_of_many_prompts`.

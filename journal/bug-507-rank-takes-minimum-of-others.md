@@ -1,11 +1,15 @@
-# One rank takes the samples that the others need for their minimum
+# One rank took the samples that the others needed for their minimum
 
-**Open.** Found by a model reader of the manual's limits.
+**Found by** a model reader of the manual's limits.
 
-**How it showed.** With two ranks, no read-ahead, steps of 8 to 32 samples and 8 ready, the first rank sealed all 8, and the second waited. The next 4 samples ended its wait, so the step is late and nothing is lost. With read-ahead, the same happens in a first step if one rank asks first.
+**How it showed.** With two ranks, no read-ahead, steps of 8 to 32 samples and 8 ready, the first rank sealed all 8, and the second waited. The next 4 samples ended its wait, so the step was late and nothing was lost. With read-ahead, the same happened in a first step if one rank asked first.
 
-**Cause.** A claim on demand is limited only by the rank's own maximum.
+**Cause.** A claim was limited only by the rank's own maximum.
 
-**Not fixed.** A claim would have to leave what the other ranks still lack, which changes the ledger's claims in every cell. It was not tried.
+**Fix.** In a step without `duration_s`, a rank takes beyond its minimum and its buffer only its share of the samples that the other ranks do not lack. It learns what they lack from the step's committed batches, so the ledger's claims are unchanged. Reading ahead has the same limit. Expiring groups are exempt, since the step must take them, and a step of fixed length already paces its ranks.
 
-**Expected failure.** `tests/unit/learner/test_rank_starvation.py`.
+A first form exempted a rank whose buffer had its minimum. The other rank's buffer can then still be empty, so it was dropped.
+
+**Cost.** One query for each claim of a rank with a short buffer, until all have their minimum. `benchmarks.step_rate` with 12,000 workers and 4 ranks gave steps of 0.20 to 0.27 s, against 0.19 to 0.30 s before, and the same number of expired samples; one run each. A single rank is not affected.
+
+**Test.** `tests/unit/learner/test_rank_starvation.py`.
