@@ -4,13 +4,15 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.environments import references
 from rollex.environments.mix import MixEnvironment, check_held_out_sets
-from rollex.learner.problems import load_problems, reload_problems, store_problems
+from rollex.learner.problems import check_problems, load_problems, reload_problems, store_problems
 from rollex.protocol.blobs import Upload, compute_digest
-from rollex.protocol.errors import ConfigError
-from rollex.protocol.run import PluginSpec, Problem, ProblemSet
+from rollex.protocol.errors import ConfigError, RefusedError
+from rollex.protocol.records import Run
+from rollex.protocol.run import PluginSpec, Problem, ProblemSet, encode_problems
 from rollex.weights.cache.sources import BlobSource
 from tests.support.known_issues import mark_known_issue
 from tests.support.problems import write_rows
@@ -18,11 +20,25 @@ from tests.support.problems import write_rows
 ROWS = [{"prompt": f"What is {n} + 1?", "answer": n + 1} for n in range(3)]
 
 
+async def is_restart_refused(spec, run, source):
+    try:
+        check_problems(await reload_problems(spec, run, source), run)
+    except RefusedError:
+        return True
+    return False
+
+
 @pytest.mark.parametrize(
-    "has_reference_file",
-    [False, pytest.param(True, marks=mark_known_issue("bug 494: the file is not read again"))],
+    ("has_reference_file", "has_digests"),
+    [
+        (False, False),
+        (True, True),
+        pytest.param(True, False, marks=mark_known_issue("bug 494: 0.7.0 stored no digest")),
+    ],
 )
-async def test_a_restart_notices_an_edited_file(tmp_path, monkeypatch, has_reference_file):
+async def test_a_restart_notices_an_edited_file(
+    tmp_path, monkeypatch, has_reference_file, has_digests
+):
     if has_reference_file:
         monkeypatch.setattr(references, "MAX_INLINE_TOTAL_BYTES", 0)
         monkeypatch.setattr(references, "MAX_SMALL_REFERENCE_BYTES", 0)
@@ -39,11 +55,14 @@ async def test_a_restart_notices_an_edited_file(tmp_path, monkeypatch, has_refer
     problems = load_problems(spec)
     uploader = SimpleNamespace(put_public=put_blobs, put_private=put_blobs)
     files = await store_problems(uploader, problems, is_private=False)
-    run = SimpleNamespace(problems=files.problems, references=files.references)
+    problems_hash = compute_digest(encode_problems(problems.listed))
+    run = Run(None, files.problems, problems_hash, len(problems), references=files.references)
+    if has_digests:
+        run = replace(run, source_digests=problems.source_digests)
     if await reload_problems(spec, run, BlobSource(get_blobs)) != problems.listed:
         pytest.fail("the unchanged file gave other problems")
     write_rows(tmp_path / "train", [*ROWS, {"prompt": "What is 9 + 9?", "answer": 18}])
-    assert await reload_problems(spec, run, BlobSource(get_blobs)) != problems.listed
+    assert await is_restart_refused(spec, run, BlobSource(get_blobs))
 
 
 @pytest.mark.parametrize("separator", ["\n", " "])
