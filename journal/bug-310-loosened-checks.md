@@ -31,6 +31,9 @@ The expected failures of a lone faulty host and of the group comparison are back
 - **Bug 475.** A host that passed every audit got 17 forgeries sealed in 7 s, and none was repeated. Three full hosts repeated 8 to 60% of the passed audits, where the guarantees said all.
 - **The planted baseline that R19 once missed** was missed again, in a group that spanned a restore. R19 does not judge those, so the violation is now planted elsewhere. In other groups, it found 80 of 80.
 - The first trial with `cell abandon` reported G7 for 50 refusals: the shipped worker sends the lost cell's outbox to cell 0, which knows none of those leases. Those samples are a documented loss, so the refusals are now a counted exception.
+  It first excused the abandoned cell's own refusals too, and now requires that another cell has welcomed the connection.
+- On a history with `cell abandon`, four planted violations went undetected. Three were of C7, which skipped every sample after an abandonment, and now ignores only the arrivals in that cell.
+  The fourth was `unread_sample`, which did not require a read before an abandonment.
 - libfaketime 0.9.10 breaks `time.sleep`, and by default makes threads that wait for the GIL spin, which cost a new cluster its quorum. host_faults.py avoids both.
 
 ## Trials
@@ -53,5 +56,3 @@ In a short history, the checker reported all 110 planted violations that applied
 - An excluded host gets no first votes, so only a planted violation exercises that rule.
 - nginx finishes a response that began before the ban.
 - 0.6.0's reproduction scripts were matched to tests only by name.
-
-On a history with `cell abandon`, four planted violations go undetected (three of C7, and `unread_sample`), since those rules skip their cases there. That is open too.

@@ -1,16 +1,22 @@
 # An account's move did not end after a restore
 
-**Open, and seen once.** Found by the history check at `b68863cc`, beside the full test suite:
+**Found by** the history check at `b68863cc`, once:
 
 ```
 python tests/history_check/check_promises.py --quiet-versions 2 --seed 5301 --duration-s 240 --workers 20 --tls --cells 2 --run-changes restore,from_version
 ```
 
-**How it showed.** Six violations of C7, and no other, in 48,524 acknowledged samples. An account was still moving from version 57 to at least 70, with no pending check that the checker knew.
-Its `account move` had been killed during a partition. A restore and a recovery with `--trust-disk` followed, and cell 0's verifiers then restarted.
+**How it showed.** Six violations of C7. An account was still moving from version 57 to at least 70, with no pending check. Its `account move` had been killed during a partition, and a backup, a restore and `--trust-disk` followed.
 
-**Cause.** Unknown. The move may be stuck, or the restored ledger may have had a check that the checker took for ended. The history was not kept.
+**Cause.** That history was not kept, so this is inferred from its log, whose times fit, and from a directed run that violates C7 too. During the partition, the learner reported cell 1 as unreachable,
+which suspends moves for 64 s of ledger time. The backup held that report, and ledger time stands still between a backup and its restore. So the restored cluster kept the move suspended,
+and gave cell 1 no new account, for the rest of that minute, on the word of a learner that no longer existed. The move was late, and not stuck: it ended 58 s after the restore.
 
-**Second run.** The same command drew other faults, and had no violation of C7 in 57,000 samples. It had five of `lenient_host`, which is the open part of [bug 232](bug-232-lenient-host-passes-forgeries.md).
+**Fix.** A restore drops the reports. The move now ends 3 s after the restore.
 
-**Tests.** None shows it yet.
+**The checker** counted the minute in wall time. A lost quorum also stops ledger time, as documented, so C7 could be a false report there. The minute now grows by each stop that status reads show near a fault,
+and ends at a restore, which is stricter than before.
+
+**Cost.** None. A restored learner that cannot reach the cell reports it again.
+
+**Tests.** `test_restore_resumes_a_move_that_the_lost_learner_has_suspended` in tests/unit/exchange/test_survivors.py, and tests/history_check/check_restored_moves.py on the real programs.

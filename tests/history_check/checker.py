@@ -47,7 +47,9 @@ FAULT_DIAGNOSIS = re.compile(
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
 # It also stays suspended this long after the learner has reported its destination as unreachable.
 UNREACHABLE_CELL_S = CELL_TIMEOUT_S + 60
-# Such a report counts only during an injected fault, or this long after one.
+# A shorter stop of the ledger time between two status reads may be their latency.
+MIN_LEDGER_STOP_S = 1.0
+# The learner's report counts only during an injected fault, or this long after one.
 RECONNECTION_S = 15.0
 FAULTS_WITHOUT_LINK_LOSS = "verifier_fault", "restart_loop", "clock_jump", "worker_disk_full"
 # A suspended move resumes within this time after its cause has ended.
@@ -352,8 +354,6 @@ class History:
                         self.report_violation("O15", f"{name} is readmitted despite {catch}")
             for name in self.names_by_account[lift["account"]]:
                 is_undone = any(event["time"] > end for event in self.events["restore"])
-                # `cell abandon` repeats a lifted ban too.
-                is_undone |= name in self.abandoned_names
                 causes = self.ban_causes[name]
                 if is_undone or not all(t in account_ban_times and t < start for t in causes):
                     continue
@@ -385,6 +385,23 @@ class History:
             for account in command["arguments"][4:]
         )
 
+    def find_report_expiry(self, start):
+        """A `ReportUnreachableCell` lasts `UNREACHABLE_CELL_S` of ledger time, or until a restore.
+
+        A stop of the ledger time counts only if status reads show it, and a fault explains it.
+        """
+        end = start + UNREACHABLE_CELL_S
+        reads = [e for e in self.events["status"] if e["cell"] == 0 and "time_ms" in e]
+        for previous, read in pairwise(reads):
+            if start < read["time"] and previous["time"] < end:
+                ledger_s = (read["time_ms"] - previous["time_ms"]) / 1000
+                stopped_s = read["time"] - previous["time"] - ledger_s
+                if stopped_s > MIN_LEDGER_STOP_S and self.is_near_fault(
+                    read["time"], RECONNECTION_S, FAULTS_WITHOUT_LINK_LOSS
+                ):
+                    end += stopped_s
+        return min([end, *(e["time"] for e in self.events["restore"] if start < e["invoked_at"])])
+
     def list_possible_suspensions(self, cell_index):
         """Return the intervals in which cells.md lets a move to `cell_index` be suspended."""
         reports = [event for event in self.events["cell_report"] if event["cell"] == cell_index]
@@ -392,7 +409,7 @@ class History:
         intervals = list_silences(reports, CELL_TIMEOUT_S)
         intervals += list_silences(publications, MIN_STALLED_STEP_S)
         intervals += [
-            (event["time"], event["time"] + UNREACHABLE_CELL_S)
+            (event["time"], self.find_report_expiry(event["time"]))
             for event in self.events["cell_unreachable"]
             if event["cell"] == cell_index
             and self.is_near_fault(event["time"], RECONNECTION_S, FAULTS_WITHOUT_LINK_LOSS)
@@ -493,8 +510,10 @@ class History:
                         self.report_violation("P1a", f"{reveal} is acknowledged after {event}")
 
     def check_full_reads(self):
-        """Each change of run follows a read of all that its run had acknowledged by then."""
-        changes = sorted(self.events["restore"] + self.events["new_run"], key=lambda e: e["time"])
+        """Each change of run or abandonment follows a read of all that was acknowledged by then."""
+        changes = [e | {"invoked_at": e["started_at"]} for e in self.events["abandonment"]]
+        changes += self.events["restore"] + self.events["new_run"]
+        changes.sort(key=lambda event: event["time"])
         for previous, change in pairwise([{"time": -math.inf}, *changes]):
             start, end = previous["time"], change["invoked_at"]
             reads = [event for event in self.events["full_read"] if start < event["time"] < end]
@@ -504,7 +523,8 @@ class History:
             run = self.runs[reads[-1]["run_id"]]
             read_ids = run.list_read_ids(-math.inf, end)
             unread_ids = run.acknowledged_at.keys() - read_ids
-            self.counts["acknowledged_during_run_change"] += len(unread_ids)
+            if change["kind"] != "abandonment":
+                self.counts["acknowledged_during_run_change"] += len(unread_ids)
             if due_ids := [
                 key for key in unread_ids if run.acknowledged_at[key] < reads[-1]["time"]
             ]:
@@ -922,28 +942,30 @@ class Run:
 
     def check_audits_before_moves(self):
         """A machine enters another cell only after its audits and mismatches have verdicts."""
-        arrival_times = {}
+        arrival_times = defaultdict(dict)
         for event in self.events["welcome"]:
-            if event["worker_id"] >= WORKER_IDS_PER_CELL:
-                arrival_times.setdefault(event["account"], event["time"])
+            if cell_index := event["worker_id"] // WORKER_IDS_PER_CELL:
+                arrival_times[event["account"]].setdefault(cell_index, event["time"])
+        loss_times = {e["cell"]: e["started_at"] for e in self.history.events["abandonment"]}
 
-        def find_reveal_before_move(sample_id):
-            """The accounts of an abandoned cell return to cell 0."""
-            reveal = sample_id < SAMPLE_IDS_PER_CELL and self.reveals.get(sample_id)
-            return reveal and not self.history.follows_abandonment(reveal["time"]) and reveal
+        def find_arrival_time(sample_id):
+            """The accounts of an abandoned cell return to cell 0, and may then move again."""
+            reveal = self.reveals.get(sample_id) if sample_id < SAMPLE_IDS_PER_CELL else None
+            arrivals = arrival_times[reveal["account"]].items() if reveal else ()
+            times = (t for key, t in arrivals if reveal["time"] <= loss_times.get(key, math.inf))
+            return min(times, default=None)
 
         for sample_id in {key for e in self.events["audits_assigned"] for key in e["sample_ids"]}:
-            reveal = find_reveal_before_move(sample_id)
-            if reveal and reveal["account"] in arrival_times:
+            if (arrived_at := find_arrival_time(sample_id)) is not None:
                 self.counts["audits_before_a_move"] += 1
-                arrived_at = arrival_times[reveal["account"]]
                 if not any(v[1] and v[0] < arrived_at for v in self.verdicts.get(sample_id, ())):
+                    reveal = self.reveals[sample_id]
                     self.report_violation("C7", f"a move ends during the audit of {reveal}")
         for event in self.events["suspicion_returned"]:
-            reveal = find_reveal_before_move(event["sample_id"])
-            if reveal and event["time"] < arrival_times.get(reveal["account"], -math.inf):
+            arrived_at = find_arrival_time(event["sample_id"])
+            if arrived_at is not None and event["time"] < arrived_at:
                 self.counts["suspicions_before_a_move"] += 1
-                if self.is_awaiting_confirmation(event, arrival_times[reveal["account"]]):
+                if self.is_awaiting_confirmation(event, arrived_at):
                     self.report_violation("C7", f"a move ends before the confirmation of {event}")
 
     def is_awaiting_confirmation(self, suspicion, at_time):
@@ -1354,10 +1376,16 @@ class Run:
             self.report_violation("P2d", f"stale {reveal} {description} at {at_time}")
 
     def is_lost_with_cell(self, refusal):
+        """Whether another cell has refused a lease of a cell that was abandoned by then."""
+        cell_index = (refusal["sample_id"] or 0) // SAMPLE_IDS_PER_CELL
+        # The `invoked_at` of both events is the start of their connection.
         return any(
-            event["cell"] == (refusal["sample_id"] or 0) // SAMPLE_IDS_PER_CELL
-            and event["time"] < refusal["time"]
+            event["cell"] == cell_index and event["time"] < refusal["time"]
             for event in self.history.events["abandonment"]
+        ) and any(
+            (event["name"], event["invoked_at"]) == (refusal["name"], refusal["invoked_at"])
+            and event["worker_id"] // WORKER_IDS_PER_CELL != cell_index
+            for event in self.events["welcome"]
         )
 
     def check_acknowledgements(self):

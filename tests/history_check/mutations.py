@@ -608,6 +608,13 @@ class MutationBuilder:
         report = self.create_event("cell_unreachable", self.end_time + 65, cell=1)
         return "C7", removed, [*added, report]
 
+    def plant_suspension_beyond_a_minute(self):
+        """The learner reports the destination at 1 s. The account is admitted at 10 to 90 s."""
+        removed, added = self.add_move(0, 5)
+        added = [e | {"time_ms": 1000 * e["time"]} if e["kind"] == "status" else e for e in added]
+        report = self.create_event("cell_unreachable", self.end_time + 1, cell=1)
+        return "C7", removed, [*added, report]
+
     def plant_endless_move(self):
         removed, added = self.add_move(1, 0)
         # A later command for the account does not excuse it.
@@ -664,7 +671,7 @@ class MutationBuilder:
             self.reveal | {"sample_id": sample_id},
             self.create_event("audits_assigned", self.end_time, sample_ids=[sample_id]),
             self.create_event(
-                "welcome", self.end_time + 1, worker_id=WORKER_IDS_PER_CELL, **fields
+                "welcome", self.end_time + 1, worker_id=9 * WORKER_IDS_PER_CELL, **fields
             ),
         ]
         return "C7", [], added
@@ -719,6 +726,17 @@ class MutationBuilder:
             self.create_event("welcome", lost_at + 2, worker_id=0, **fields),
         ]
         return "P4b", [], added
+
+    def plant_lost_lease_in_abandoned_cell(self):
+        """The cell that refuses the lease is the one that granted it."""
+        fields = {"reason": "unknown_lease", "detail": "", "sample_id": 9 * SAMPLE_IDS_PER_CELL + 1}
+        identity = {"worker_id": 9 * WORKER_IDS_PER_CELL, "account": self.reveal["account"]}
+        added = [
+            self.create_event("abandonment", self.end_time, cell=9, started_at=self.end_time),
+            self.create_event("welcome", self.end_time + 1, **identity),
+            self.create_event("refusal", self.end_time + 1, **fields),
+        ]
+        return "G7", [], added
 
     def plant_incomplete_backup(self):
         event = next(iter(self.history.events["restore"]))

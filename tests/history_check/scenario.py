@@ -345,6 +345,7 @@ class Scenario:
                         "status",
                         cell=cell_index,
                         invoked_at=invoked_at,
+                        time_ms=status.time_ms,
                         version=status.version,
                         counts=status.sample_counts,
                         backlogs=[status.rescore_backlog, status.audit_backlog],

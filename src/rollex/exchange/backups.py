@@ -85,6 +85,8 @@ def begin_restored_run(
         if (known := root.remote_cells.get(index)) is not None:
             # A backup of 0.6.0 has no keys, and the cell may be abandoned before it reports.
             known.ban_keys += map(get_reported_key, remote.cell.bans[len(known.ban_keys) :])
+            # The lost learner's report would suspend moves and placement for another minute.
+            known.unreachable_until_ms = 0
     root.epoch = max(root.epoch + 1, epoch)
     if (run := root.run) is None:
         return

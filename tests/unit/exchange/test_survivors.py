@@ -130,3 +130,18 @@ def test_external_checkpoint_whose_weights_are_lost_is_never_released():
     end_run_without(harness, dict(harness.root.artifacts[-1].blobs))
     assert harness.root.start_point is None
     assert uri not in list_released_uris(harness)
+
+
+def test_restore_resumes_a_move_that_the_lost_learner_has_suspended():
+    cells = TwoCells()
+    cells.add_credited_accounts(lab=1)
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.apply(commands.ReportUnreachableCell(cells.epoch, 1))
+    cells.advance_time(1)
+    assert cells.root.move_suspensions["lab"].is_active
+    state, remote = cells.exchange.state, cells.remote.state
+    reduce_to_backup(state, [remote])
+    begin_restored_run(state, b"restored run ID.", 1000, [remote])
+    cells.reconcile_cell()
+    cells.advance_time(1)
+    assert cells.exchange.query(ListWorkers())[0].moved_to_cell == 1
