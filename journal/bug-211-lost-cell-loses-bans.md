@@ -20,6 +20,4 @@ only if it names the banned worker. The reconciler now also polls its cell, sinc
 **Cost.** A ban outside cell 0 is shown two round trips later, and not while cell 0 is unreachable. `ban add`, a verifier's failing verdict and the lists then wait; the exclusion itself does not.
 Each cell's leader makes two more queries a second.
 
-**Not covered.** After a survivor's recovery, the other machines of a lost banned machine's account keep their trust until that machine returns, because the root has its key and not its account.
-
 **Tests.** tests/unit/exchange/test_pending_bans.py. It replaces a test that required an answer without the root, and the fault test in tests/integration/promises/test_cells.py now requires the wait.

@@ -211,6 +211,7 @@ async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
                 # A conflict means that the machine has since got a ban of its own.
                 if error.reason is not Reason.CONFLICT:
                     raise
+    await _wait_for_pending_bans(ledger)
     return lifted_bans
 
 
@@ -219,7 +220,9 @@ async def lift_ban(clients: Clients, worker_id: int) -> Ban:
     worker_id = (await list_machine_records(clients, worker_id))[-1].worker_id
     cell = await find_worker_cell(clients, worker_id)
     ban = (await list_worker_bans(cell, worker_id))[-1]
-    return await cell.ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
+    ban = await cell.ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
+    await _wait_for_pending_bans(cell.ledger)
+    return ban
 
 
 async def fetch_ban_report(
@@ -359,8 +362,8 @@ async def _wait_for_pending_bans(ledger: LedgerClient) -> None:
         count = await ledger.query(query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S)
         if count == known_count:
             raise UnavailableError(
-                f"cell 0 has not confirmed {count} bans, which the loss of their cell would undo; "
-                "repeat the command once that cell reaches cell 0"
+                f"cell 0 has not confirmed {count} bans or removals of bans, which the loss of "
+                "their cell would undo; repeat the command once that cell reaches cell 0"
             )
 
 

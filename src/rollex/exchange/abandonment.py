@@ -2,8 +2,7 @@
 
 from msgspec.structs import replace
 
-from rollex.exchange.cell.bans import ban_worker
-from rollex.exchange.cell.verification.audits import start_account_probation
+from rollex.exchange.cell.bans import ban_worker, distrust_account
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
@@ -61,26 +60,30 @@ def _release_machines(state: State, index: int, remote: RemoteCell) -> None:
     accounts = root.cell_indexes_by_account
     root.cell_indexes_by_account = {name: i for name, i in accounts.items() if i != index}
     banned_keys = {*remote.ban_keys, *(ban.public_key for ban in remote.forwarded_bans)}
-    banned_workers = []
+    active_keys, banned_workers, readmitted_names = set(remote.list_active_ban_keys()), [], []
     for key in [key for key, owner in root.cell_indexes_by_key.items() if owner == index]:
         del root.cell_indexes_by_key[key]
         if (worker_id := cell.worker_ids_by_key.get(key)) is None:
-            root.bans_by_returning_key[key] = key in banned_keys
+            root.bans_by_returning_key[key] = key in active_keys
             continue
         worker = cell.workers[worker_id]
         account = cell.accounts[worker.account]
         account.worker_ids.append(worker_id)
         cell.moved_worker_count -= 1
-        if key in banned_keys or account.is_banned:
+        if key in active_keys or account.is_banned:
             banned_workers.append(worker)
+        elif key in banned_keys:
+            readmitted_names.append(account.name)
     # The account of a banned key that has no record here is unknown, so it may be any of these.
     # A root that was migrated from 0.6.0 has no keys until the cell's next report.
     has_all_keys = len(remote.ban_keys) >= remote.report.ban_count
     are_accounts_known = has_all_keys and banned_keys <= cell.worker_ids_by_key.keys()
     for name, owner in () if are_accounts_known else accounts.items():
-        if owner == index and name in cell.accounts:
-            cell.accounts[name].prior_reputation = 0
-            start_account_probation(cell, cell.accounts[name], 0)
+        if owner == index:
+            distrust_account(cell, name)
+    # The removal of a ban does not end its account's probation.
+    for name in dict.fromkeys(readmitted_names):
+        distrust_account(cell, name)
     # Last, because a ban puts all of the account's machines on probation.
     for worker in banned_workers:
         ban_worker(cell, worker, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, None, None)

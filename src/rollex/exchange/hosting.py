@@ -227,6 +227,7 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
         progress=remote.progress,
         refused_batch_ids=remote.refused_batch_ids,
         ban_key_count=len(remote.ban_keys),
+        ban_removal_count=remote.ban_removal_count,
     )
     if query.known_revision != root.revision and (view := get_run_view(state, GetRun())):
         update.manifest = view.manifest

@@ -7,6 +7,7 @@ the next run starts from the newest checkpoint that is complete.
 from collections.abc import Container, Sequence
 
 from rollex.exchange.backups import reconcile_cell
+from rollex.exchange.cell.bans import distrust_account
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.updates import get_reported_key, get_run_position
@@ -72,7 +73,12 @@ def end_incomplete_run(
             *known.forwarded_bans[remote.cell.forwarded_ban_count :],
             *_list_lost_bans(known, len(remote.cell.bans)),
         ]
-        _adopt_members(state, remote.cell, index)
+        # A ban is repeated only if the cell has its machine, but its account always loses trust.
+        distrusted_names = {n for i, n in known.ban_accounts.items() if i >= len(remote.cell.bans)}
+        for name in sorted(distrusted_names):
+            distrust_account(remote.cell, name)
+            distrust_account(state.cell, name)
+        _adopt_members(state, remote.cell, index, distrusted_names)
         _forward_bans(state, remote.cell, index, pending_bans)
     return dropped
 
@@ -115,7 +121,9 @@ def _is_at_or_before(manifest: Manifest, other: Manifest) -> bool:
     return manifest.run_id == other.run_id and manifest.version <= other.version
 
 
-def _adopt_members(state: State, cell: CellState, index: int) -> None:
+def _adopt_members(
+    state: State, cell: CellState, index: int, distrusted_names: Container[str]
+) -> None:
     """Make the root's record of a cell match it, and repeat each move that either has seen.
 
     A machine that the cell has lost enrolls again, which takes no further use of its invite.
@@ -124,6 +132,7 @@ def _adopt_members(state: State, cell: CellState, index: int) -> None:
     report = CellReport(index, worker_count=len(cell.workers), ban_count=len(cell.bans))
     root.remote_cells[index] = RemoteCell(report, root.remote_cells[index].gateway_urls)
     root.remote_cells[index].ban_keys = [*map(get_reported_key, cell.bans)]
+    root.remote_cells[index].ban_accounts = dict(enumerate(ban.account for ban in cell.bans))
     known_keys = [key for key, owner in root.cell_indexes_by_key.items() if owner == index]
     root.cell_indexes_by_key = {k: i for k, i in root.cell_indexes_by_key.items() if i != index}
     for worker in cell.workers.values():
@@ -139,6 +148,8 @@ def _adopt_members(state: State, cell: CellState, index: int) -> None:
         account.worker_ids = worker_ids
         root.moves.pop(name, None)
         root.move_suspensions.pop(name, None)
+        if name in distrusted_names:
+            distrust_account(host_cell, name)
         transfer_account(state, account, index, keys)
     root.bans_by_returning_key |= {
         k: False for k in known_keys if k not in root.cell_indexes_by_key

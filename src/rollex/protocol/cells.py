@@ -156,6 +156,8 @@ class CellUpdate(Struct):
     refused_batch_ids: list[BatchId] = []
     # The root has the keys of this many of the cell's bans.
     ban_key_count: int = 0
+    # The highest `BanRemovals.count` that the root has.
+    ban_removal_count: int = 0
 
 
 class CellDiskUse(Struct, frozen=True, array_like=True):
@@ -163,6 +165,17 @@ class CellDiskUse(Struct, frozen=True, array_like=True):
     required_bytes: int
     # Whether sealed batches leave no space for another step.
     is_checkpoint_required: bool
+
+
+class BanRemovals(Struct, frozen=True, array_like=True):
+    """The bans that the cell's removals from `CellUpdate.ban_removal_count` to `count` have ended.
+
+    Only a report that gives the root the key of every ban has one. So a ban that replaces a listed
+    one, or that one of the report's forwarded bans has caused, is never unknown to the root.
+    """
+
+    count: int
+    ban_indexes: list[int]
 
 
 class CellReport(Struct):
@@ -197,6 +210,9 @@ class CellReport(Struct):
     ban_keys: dict[int, bytes] = {}
     # The indexes of `ban_keys` that the lift of an account's ban ends.
     account_ban_indexes: list[int] = []
+    # For each index of `ban_keys`, the worker's account.
+    ban_accounts: dict[int, str] = {}
+    ban_removals: BanRemovals | None = None
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -448,7 +448,10 @@ class HasPreparedSamples(Query[bool]):
 
 
 class CountPendingBans(Query[int]):
-    """The bans that are queued or unknown to the root. A long poll waits for another count."""
+    """The queued bans, and the bans and removals that the root lacks.
+
+    A long poll waits for another count.
+    """
 
     result_type = int
 

@@ -19,7 +19,7 @@ from tests.unit.exchange.test_cells import TwoCells
 ALL_AUDITS = VerificationSettings(min_audit_rate=1, max_audit_rate=1, probation_count=0)
 
 
-def create_ledger(exchange, before_submit=lambda _command: None):
+def create_ledger(exchange, before_submit=lambda _command: None, during_poll=lambda: None):
     def copy_result(request, result):
         return msgspec.msgpack.decode(msgspec.msgpack.encode(result), type=request.result_type)
 
@@ -27,7 +27,9 @@ def create_ledger(exchange, before_submit=lambda _command: None):
         before_submit(command)
         return copy_result(command, exchange.apply(command, exchange.time_ms))
 
-    async def run_query(query, **_options):
+    async def run_query(query, wait_s=0, **_options):
+        for _ in range(3 if wait_s else 0):
+            during_poll()
         return copy_result(query, exchange.query(query))
 
     return Mock(submit=submit, query=run_query)
@@ -127,9 +129,10 @@ async def test_lift_of_the_account_ban_covers_an_enrollment_that_the_ban_overtoo
     cells.reconcile_cell()
     assert cells.remote.query(ListWorkers())[1].is_banned
 
-    remote = Mock(ledger=create_ledger(cells.remote))
+    remote = Mock(ledger=create_ledger(cells.remote, during_poll=cells.reconcile_cell))
     await lift_account_ban(Clients(create_ledger(cells.exchange), Mock(), [remote]), "lab")
     assert not any(worker.is_banned for worker in cells.remote.query(ListWorkers()))
+    assert cells.root.remote_cells[1].list_active_ban_keys() == []
 
 
 async def test_account_that_has_only_an_invite_can_be_banned():

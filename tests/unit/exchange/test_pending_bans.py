@@ -5,13 +5,14 @@ import pytest
 from rollex.exchange.backups import begin_restored_run
 from rollex.protocol import commands, operations, queries
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
-from rollex.protocol.errors import Reason
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.messages import Welcome
+from rollex.protocol.records import Trust
 from tests.support.exchange import HOST, create_publication, create_upload, hash_text
-from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_abandoned_cells import abandon_cell, attach_key
 from tests.unit.exchange.test_cells import TwoCells
-from tests.unit.exchange.test_survivors import copy_exchange, recover_cells
+from tests.unit.exchange.test_survivors import copy_exchange, move_account, recover_cells
 
 BANNED_ID, OTHER_ID = WORKER_IDS_PER_CELL, WORKER_IDS_PER_CELL + 1
 
@@ -122,21 +123,87 @@ def test_root_without_the_keys_of_its_bans_trusts_no_account_of_the_cell(is_rest
     assert cells.root.bans_by_returning_key[hash_text("b")] == is_restored
 
 
-@mark_known_issue("a cell does not report the removal of a ban whose key the root has")
+def remove_ban(cells, worker_id=BANNED_ID):
+    """The first round tells the root of the removal, and the second tells the cell that it has."""
+    cells.remote.apply(commands.RemoveBan(worker_id), 0)
+    for _ in range(2):
+        assert cells.remote.query(queries.CountPendingBans()) > 0
+        cells.reconcile_cell()
+    assert cells.remote.query(queries.CountPendingBans()) == 0
+
+
 def test_removed_ban_is_not_repeated_after_the_cell_is_abandoned():
     cells = create_cells()
     report_ban(cells)
-    cells.remote.apply(commands.RemoveBan(BANNED_ID), 0)
-    for _ in range(3):
-        cells.reconcile_cell()
+    cells.remote.apply(commands.AddBan(OTHER_ID, "test"), 0)
+    remove_ban(cells)
     abandon_cell(cells)
     assert isinstance(attach_key(cells, "b", "lab"), Welcome)
+    assert attach_key(cells, "c", "lab").reason is Reason.BANNED
+    assert cells.state.accounts["lab"].prior_reputation == 0
 
 
-@pytest.mark.parametrize(
-    "is_enrollment_lost",
-    [False, pytest.param(True, marks=mark_known_issue("the root lacks a banned key's account"))],
-)
+def test_late_report_of_a_removal_ends_no_later_ban():
+    cells = create_cells()
+    report_ban(cells)
+    cells.remote.apply(commands.RemoveBan(BANNED_ID), 0)
+    update = cells.exchange.query(queries.GetCellUpdate(1))
+    late_report = cells.remote.apply(commands.FollowRoot(update), 0)
+    report_ban(cells)
+    cells.apply(commands.ReportCell(late_report, []))
+    abandon_cell(cells)
+    assert attach_key(cells, "b", "lab").reason is Reason.BANNED
+
+
+def test_removal_is_not_reported_before_the_key_of_a_replacing_ban():
+    cells = create_cells()
+    report_ban(cells)
+    cells.remote.apply(commands.RemoveBan(BANNED_ID), 0)
+    update = cells.exchange.query(queries.GetCellUpdate(1))
+    cells.remote.apply(commands.SetAccountBan("lab", True), 0)
+    report = cells.remote.apply(commands.FollowRoot(update), 0)
+    report.ban_removals = None
+    cells.apply(commands.ReportCell(report, []))
+    # These fill the next report.
+    for _ in range(SAMPLES_PER_SHORT_COMMAND):
+        cells.remote.apply(commands.RemoveBan(OTHER_ID), 0)
+        cells.remote.apply(commands.AddBan(OTHER_ID, "test"), 0)
+    cells.remote.apply(commands.AddBan(BANNED_ID, "test"), 0)
+    cells.reconcile_cell()
+    abandon_cell(cells)
+    assert attach_key(cells, "b", "lab").reason is Reason.BANNED
+
+
+@pytest.mark.parametrize("is_banned_again", [False, True])
+def test_removal_ends_only_the_forwarded_bans_that_precede_it(is_banned_again):
+    cells = TwoCells()
+    move_account(cells, lost_cell_index=1)
+    cells.apply(commands.AddBan(0, "test"))
+    cells.reconcile_cell()
+    remove_ban(cells)
+    if is_banned_again:
+        cells.apply(commands.AddBan(0, "test"))
+    cells.state.workers[0].trust.reputation = 1000
+    abandon_cell(cells)
+    [worker] = cells.exchange.query(queries.ListWorkers())
+    assert worker.is_banned == is_banned_again
+    assert cells.state.workers[0].trust == Trust()
+
+
+def test_cell_that_has_lost_a_reported_removal_does_not_follow_the_root():
+    cells = create_cells()
+    report_ban(cells)
+    survivor = copy_exchange(cells.remote)
+    remove_ban(cells)
+    cells.remote = survivor
+    with pytest.raises(RefusedError, match="has lost its data"):
+        cells.reconcile_cell()
+    recover_cells(cells)
+    abandon_cell(cells)
+    assert cells.root.bans_by_returning_key == {hash_text("b"): True, hash_text("c"): False}
+
+
+@pytest.mark.parametrize("is_enrollment_lost", [False, True])
 def test_ban_that_a_survivor_lacks_puts_the_account_on_probation(is_enrollment_lost):
     cells = TwoCells()
     cells.import_account("lab", 2)
@@ -153,3 +220,23 @@ def test_ban_that_a_survivor_lacks_puts_the_account_on_probation(is_enrollment_l
     cells.remote = survivors[0 if is_enrollment_lost else 1]
     recover_cells(cells)
     assert cells.remote.state.cell.workers[sibling_id].trust == expected_trust
+    # A machine that enrolls later gets this reputation.
+    assert cells.state.accounts["lab"].prior_reputation == 0
+
+
+@pytest.mark.parametrize("has_ban", [False, True])
+def test_repeated_move_brings_no_trust_that_a_lost_ban_has_ended(has_ban):
+    cells, survivor = TwoCells(), TwoCells().remote
+    cells.import_account("lab", 2)
+    assert cells.enroll_key("sibling", "lab") == 0
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.advance_time(1)
+    assert cells.enroll_key("forger", "lab") == 1
+    cells.reconcile_cell()
+    if has_ban:
+        cells.remote.apply(commands.AddBan(OTHER_ID, "test"), 0)
+        cells.reconcile_cell()
+    cells.remote = survivor
+    recover_cells(cells)
+    [sibling] = cells.remote.state.cell.workers.values()
+    assert (sibling.trust == Trust()) == has_ban

@@ -80,7 +80,17 @@ def drain_ban_queue(state: CellState, limit: int) -> bool:
 
 
 def count_pending_bans(state: CellState, _query: CountPendingBans) -> int:
-    return len(state.queued_bans) + len(state.bans) - state.confirmed_ban_count
+    count = len(state.queued_bans) + len(state.bans) - state.confirmed_ban_count
+    if state.cell_index:
+        count += len(state.unbanned_worker_ids) - state.reported_removal_count
+    return count
+
+
+def distrust_account(state: CellState, name: str) -> None:
+    """Do to the account, if this cell has a record of it, what a ban that is lost has done."""
+    if (account := state.accounts.get(name)) is not None:
+        account.prior_reputation = 0
+        start_account_probation(state, account, 0)
 
 
 def _apply_queued_ban(state: CellState, worker_id: int) -> None:

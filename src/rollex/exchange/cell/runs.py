@@ -89,6 +89,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         bans=cell.bans,
         queued_bans=cell.queued_bans,
         reported_ban_count=cell.reported_ban_count,
+        reported_removal_count=cell.reported_removal_count,
         forwarded_ban_count=cell.forwarded_ban_count,
         unbanned_worker_ids=cell.unbanned_worker_ids,
         enrollment_debts=cell.enrollment_debts,

@@ -11,6 +11,7 @@ from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import (
     LOST_VERSIONS_PROBLEM,
     SAMPLE_IDS_PER_CELL,
+    BanRemovals,
     CellProgress,
     CellReport,
     CellUpdate,
@@ -49,6 +50,8 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
             state.forwarded_ban_count += 1
     ban_indexes = range(update.ban_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
     key_indexes = range(update.ban_key_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
+    state.reported_removal_count = max(state.reported_removal_count, update.ban_removal_count)
+    has_all_keys = key_indexes.stop >= len(state.bans)
     return CellReport(
         state.cell_index,
         state.epoch,
@@ -69,7 +72,17 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
             for index in key_indexes
             if is_account_ban(state.bans[index].cause, state.bans[index].detail)
         ],
+        ban_accounts={index: state.bans[index].account for index in key_indexes},
+        ban_removals=_find_removals(state, update.ban_removal_count) if has_all_keys else None,
     )
+
+
+def _find_removals(state: CellState, first_index: int) -> BanRemovals | None:
+    worker_ids = state.unbanned_worker_ids[first_index : first_index + SAMPLES_PER_SHORT_COMMAND]
+    if not (id_set := set(worker_ids)):
+        return None
+    indexes = [i for i, ban in enumerate(state.bans) if ban.is_lifted and ban.worker_id in id_set]
+    return BanRemovals(first_index + len(worker_ids), indexes)
 
 
 def get_reported_key(ban: Ban) -> bytes:
@@ -92,7 +105,9 @@ def check_update(state: CellState, update: CellUpdate) -> None:
             f"but had {update.worker_count}",
         )
     if update.progress and (
-        get_progress(state) < update.progress or len(state.bans) < update.ban_count
+        get_progress(state) < update.progress
+        or len(state.bans) < update.ban_count
+        or len(state.unbanned_worker_ids) < update.ban_removal_count
     ):
         raise RefusedError(
             Reason.CONFLICT,

@@ -43,12 +43,19 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         evidence={},
         ban_keys={},
         account_ban_indexes=[],
+        ban_accounts={},
+        ban_removals=None,
         suspected_batch_ids=[],
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
     while len(cell.ban_keys) in report.ban_keys:
         cell.ban_keys.append(report.ban_keys[len(cell.ban_keys)])
     cell.account_ban_indexes |= dict.fromkeys(report.account_ban_indexes)
+    cell.ban_accounts |= report.ban_accounts
+    if (removals := report.ban_removals) and removals.count > cell.ban_removal_count:
+        cell.ban_removal_count = removals.count
+        cell.removed_ban_indexes |= dict.fromkeys(removals.ban_indexes)
+        cell.keyed_forwarded_ban_count = report.forwarded_ban_count
     if report.progress:
         cell.progress = max(report.progress, cell.progress or report.progress)
     cell.refused_batch_ids = [

@@ -70,6 +70,17 @@ class RemoteCell(Struct):
     # By ban index. They outlive the cell, unlike the bans' records.
     ban_keys: list[bytes] = []
     account_ban_indexes: dict[int, None] = {}
+    # By ban index. A ban that 0.7.0 has reported has none.
+    ban_accounts: dict[int, str] = {}
+    # From `BanRemovals`: its `count`, its `ban_indexes`, and its report's `forwarded_ban_count`.
+    ban_removal_count: int = 0
+    removed_ban_indexes: dict[int, None] = {}
+    keyed_forwarded_ban_count: int = 0
+
+    def list_active_ban_keys(self) -> list[bytes]:
+        """Return the keys of the bans whose removal the cell has not reported."""
+        keys = [key for i, key in enumerate(self.ban_keys) if i not in self.removed_ban_indexes]
+        return keys + [b.public_key for b in self.forwarded_bans[self.keyed_forwarded_ban_count :]]
 
     def get_next_worker_id(self, skipped_count: int) -> int:
         return self.report.cell_index * WORKER_IDS_PER_CELL + skipped_count + self.count_workers()
