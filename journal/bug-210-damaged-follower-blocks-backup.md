@@ -10,6 +10,6 @@
 
 A running replica also rereads its log and its snapshot, and `rollex health` names a file that fails its checksum or cannot be read. The node stays in service, since its memory is intact.
 
-**Cost.** A thread reads at most 4 MB/s, so damage in 200 MB of files is named within about two minutes. It reads through the page cache, as a backup does. The damaged file stays until the restart or the next snapshot.
+**Cost.** A thread reads at most 4 MB/s, so damage in 200 MB of files is named within about two minutes. It [reads from the disk](bug-514-checks-read-the-page-cache.md). The damaged file stays until the restart or the next snapshot.
 
 **Tests.** The last of tests/unit/admin/test_replica_copy.py, and tests/integration/replica/test_damaged_files.py.

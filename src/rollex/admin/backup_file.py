@@ -10,6 +10,7 @@ import contextlib
 import errno
 import io
 import logging
+import os
 import re
 import shutil
 import tarfile
@@ -27,6 +28,7 @@ from rollex.storage.atomic_files import lock_output_file, write_atomically
 from rollex.storage.blob_batch import BULK_FLAG, MAX_BLOB_BYTES, PUBLIC_FLAG, Blob, create_blob
 from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
+from rollex.storage.page_cache import evict_cached_pages
 
 BACKUP_FORMAT = 1
 _HEADER_NAME = "backup.json"
@@ -89,7 +91,7 @@ class _DirectoryWriter:
         name = _format_member_name(digest, is_public)
         if not (self._directory / name).exists():
             return False
-        if name not in self._intact_names and _read_blob_file(self._directory, name) is None:
+        if name not in self._intact_names and not _verify_blob_file(self._directory, name):
             return False
         self.blob_names.add(name)
         return True
@@ -105,13 +107,24 @@ def lock_backup(path: Path) -> contextlib.AbstractContextManager[None]:
     return lock_directory(path) if path.is_dir() else lock_output_file(path)
 
 
+def check_backup_owner(path: Path, data_directory: Path) -> None:
+    """Refuse root's update of the ledger's user's directory, which that user could not repeat."""
+    if os.geteuid() != 0 or not path.is_dir() or (owner_id := path.stat().st_uid) == 0:
+        return
+    if any(node.stat().st_uid == owner_id for node in data_directory.glob("ledger-*/")):
+        raise RollexError(
+            f"{path} belongs to the ledger's user (ID {owner_id}), whose backups would fail on "
+            "root's files; run this command as that user, with `runuser -u rollex --`"
+        )
+
+
 async def verify_blob_files(path: Path) -> set[str]:
     """Read every blob file of a backup directory, and return the names of the intact ones."""
     try:
         names = _list_member_names(path)
     except OSError as error:
         raise RollexError(f"cannot read {path}: {error}") from error
-    return {name for name in names if await asyncio.to_thread(_read_blob_file, path, name)}
+    return {name for name in names if await asyncio.to_thread(_verify_blob_file, path, name)}
 
 
 @contextlib.contextmanager
@@ -299,6 +312,11 @@ def _read_directory_blobs(directory: Path, names: list[str] | None) -> Iterator[
             yield blob
         elif names is not None:
             raise CorruptDataError(f"member {name!r} is unreadable or fails its checksum")
+
+
+def _verify_blob_file(directory: Path, name: str) -> bool:
+    evict_cached_pages(directory / name)
+    return _read_blob_file(directory, name) is not None
 
 
 def _read_blob_file(directory: Path, name: str) -> Blob | None:

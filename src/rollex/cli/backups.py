@@ -49,8 +49,10 @@ def create_backup(
 ) -> None:
     """Back up the run, its accounts and its bans. It covers every cell, while they serve."""
     from rollex.admin.backup import write_backup
+    from rollex.admin.backup_file import check_backup_owner
 
     config = load_command_config(config_path, flags={"ledger.node_index": index})
+    check_backup_owner(file, config.data_directory)
     states = call_cluster_until_signal(
         config,
         lambda clients: write_backup(

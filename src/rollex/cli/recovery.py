@@ -95,7 +95,8 @@ def recover_ledger(
             "these losses, or to use your last backup if it is newer:\n"
             "  1. Stop every role on every machine.\n"
             "  2. Move each directory ledger-INDEX away on every ledger machine.\n"
-            f"  3. On one ledger machine of cell 0, run `rollex backup restore {output}`."
+            f"  3. On one ledger machine of cell 0, run `rollex backup restore {output}` "
+            "as the ledger's user."
         )
 
 

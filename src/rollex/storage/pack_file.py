@@ -155,12 +155,6 @@ class Pack:
             data += part
         return data
 
-    def evict_cached_pages(self) -> None:
-        """Make the next read of each synced page come from the disk. It needs `posix_fadvise`."""
-        if hasattr(os, "posix_fadvise"):
-            with contextlib.suppress(OSError):
-                os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-
     def scan_records(self) -> Scan:
         """List the blobs of every record with intact entries. The blobs are not verified."""
         scan = Scan()

@@ -1,9 +1,12 @@
-"""Reads that succeed only if the page cache holds the data, which needs Linux.
+"""Reads that succeed only if the page cache holds the data, and eviction. Both need Linux.
 
-They call the C library, since portable builds of Python lack `os.RWF_NOWAIT`.
+The reads call the C library, since portable builds of Python lack `os.RWF_NOWAIT`.
 """
 
+import contextlib
 import ctypes
+import os
+from pathlib import Path
 
 # Up to this size, a read on the event loop costs less than a thread switch.
 MAX_CACHED_READ_BYTES = 2**20
@@ -15,6 +18,16 @@ _preadv2 = getattr(ctypes.CDLL(None), "preadv2", None)
 if _preadv2 is not None:
     _preadv2.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_long, ctypes.c_int]
     _preadv2.restype = ctypes.c_ssize_t
+
+
+def evict_cached_pages(path: Path) -> None:
+    """Make the next read of each synced page come from the disk, as it would after a reboot.
+
+    Call it before each check of a stored file. That check reports a file that cannot be opened.
+    """
+    if hasattr(os, "posix_fadvise"):
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class PageCacheReader:

@@ -21,6 +21,7 @@ from rollex.storage.missing_files import (
     MissingFileError,
     check_same_directory,
 )
+from rollex.storage.page_cache import evict_cached_pages
 from rollex.storage.snapshot_files import SnapshotFiles
 from rollex.storage.unreadable_files import read_optional_file, report_unreadable
 from rollex.storage.upgrade_barrier import derive_ledger_id
@@ -172,12 +173,14 @@ class ReplicaStorage:
         Raise `CorruptDataError` or `UnreadableFileError` for a file that a restart would need.
         """
         for path, end_offset in self._log.map_end_offsets().items():
+            evict_cached_pages(path)
             frames = iterate_frames(read_optional_file(path, end_offset) or b"")
             valid_bytes = sum(FRAME_HEADER_BYTES + len(body) for body in frames)
             if valid_bytes < end_offset and path in self._log.map_end_offsets():
                 raise CorruptDataError(f"offset {valid_bytes} of {path} fails its checksum")
             yield end_offset
         snapshot = self._snapshot
+        evict_cached_pages(self.snapshots.get_path(snapshot.index))
         try:
             for chunk_index in range(snapshot.chunk_count):
                 yield len(self.snapshots.read_chunk(snapshot, chunk_index))

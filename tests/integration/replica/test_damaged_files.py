@@ -1,5 +1,9 @@
 """A running replica names a damaged file, and rejoins after a restart."""
 
+import os
+import sys
+from pathlib import Path
+
 import pytest
 
 from rollex.admin.status import CellStatus, ClusterStatus
@@ -53,6 +57,27 @@ async def test_flipped_bit_is_reported(ledger, pattern):
     ledger.start(index)
     await ledger.list_nodes()
     await ledger.check_invites()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs posix_fadvise and /proc")
+@pytest.mark.parametrize("prefix", ["log-", "snapshot-"])
+async def test_flipped_bit_under_cached_pages_is_reported(ledger, monkeypatch, prefix):
+    await ledger.write_invites(100)
+    _, index, _ = await ledger.list_nodes()
+    await ledger.wait_for_status(index, lambda status: status.snapshot_index)
+    path_prefix = str(ledger.options[index].directory.resolve() / prefix)
+
+    def expose_disk_damage(descriptor, *arguments):
+        """Simulate a damaged sector, which reads return only after the file's eviction."""
+        path = Path(f"/proc/self/fd/{descriptor}")
+        if str(path.readlink()).startswith(path_prefix):
+            with path.open("r+b") as file:
+                file.seek(30)
+                file.write(b"damage")
+
+    monkeypatch.setattr(os, "posix_fadvise", expose_disk_damage)
+    status = await ledger.wait_for_status(index, lambda status: status.file_damage)
+    assert prefix in status.file_damage
 
 
 async def test_files_that_are_written_and_replaced_count_as_intact(ledger, scrub_results, caplog):

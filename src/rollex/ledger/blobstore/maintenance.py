@@ -18,6 +18,7 @@ from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader, ReadResult
 from rollex.storage.pack_writer import PACK_BYTES, PackWriter
+from rollex.storage.page_cache import evict_cached_pages
 from rollex.transport.backoff import Backoff
 
 COMPACTION_CHECK_INTERVAL_S = 0.25
@@ -79,7 +80,7 @@ class Maintenance:
             # A pass can take longer than the time between two restarts.
             random.shuffle(packs)
             for pack in packs:
-                await _evict_cached_pages(pack)
+                await asyncio.to_thread(evict_cached_pages, pack.path)
                 async for result in self.read_blobs(self._directory.list_digests(pack)):
                     byte_count = sum(len(blob.data) for blob in result.blobs)
                     await asyncio.sleep(byte_count / SCRUB_BYTES_PER_S)
@@ -146,16 +147,6 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
-
-
-async def _evict_cached_pages(pack: Pack) -> None:
-    # A pack without indexed blobs may have been deleted, and its descriptor closed.
-    if pack.indexed_count:
-        pack.user_count += 1
-        try:
-            await asyncio.to_thread(pack.evict_cached_pages)
-        finally:
-            pack.user_count -= 1
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:
