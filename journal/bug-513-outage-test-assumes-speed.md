@@ -6,4 +6,4 @@
 What paused the process is not known. One candidate is a full garbage collection, which takes 0.6 s once pytest has imported all test modules.
 
 **Fix.** These three tests run with the fixture `long_gateway_timeouts`, and the imported modules are frozen before the first test.
-A gateway that is silent during an outage still fails the first test, which waits for the gateway's report of that outage.
+An independent model tester planted five faults, and found that pongs which wait 1.5 s then passed the first test. So it also asserts that a gateway answers each ping in the event loop iteration that reads it.

@@ -8,6 +8,7 @@ import pytest
 from nacl.signing import SigningKey
 
 from rollex.execution.interface import Failure
+from rollex.gateway.channel import Channel
 from rollex.protocol import commands
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.limits import SESSION_TIMEOUT_S
@@ -21,6 +22,7 @@ from rollex.protocol.messages import (
     Demand,
     Grant,
     Ping,
+    Pong,
     Refusal,
     Release,
     Reveal,
@@ -243,8 +245,29 @@ async def test_worker_leaves_a_dead_or_paused_gateway_and_keeps_its_leases(is_pa
         assert not cluster.state.totals.lost_lease_counts
 
 
+@pytest.fixture
+def immediate_pongs(monkeypatch):
+    """For each ping that a gateway reads, whether it answers in that event loop iteration."""
+    results, last_sent = [], {}
+    receive_message, send_message = Channel.receive_message, Channel.send_message
+
+    async def receive_and_check(channel):
+        if isinstance(message := await receive_message(channel), Ping):
+            sent = last_sent[channel] = []
+            asyncio.get_running_loop().call_soon(lambda: results.append(Pong in sent))
+        return message
+
+    def send_and_record(channel, message):
+        last_sent.get(channel, []).append(type(message))
+        send_message(channel, message)
+
+    monkeypatch.setattr(Channel, "receive_message", receive_and_check)
+    monkeypatch.setattr(Channel, "send_message", send_and_record)
+    return results
+
+
 @pytest.mark.usefixtures("long_gateway_timeouts")
-async def test_ledger_outage_causes_no_reconnection():
+async def test_ledger_outage_causes_no_reconnection(immediate_pongs):
     async with open_memory_cluster(gateway_count=2) as cluster:
         volunteer = cluster.add_volunteer()
         await volunteer.wait_for_running()
@@ -260,6 +283,7 @@ async def test_ledger_outage_causes_no_reconnection():
         await joining.submit_samples()
         assert len(volunteer.link.attempted_urls) == len(joining.link.attempted_urls) == 1
         assert volunteer.events["ledger_reachability"] == [(False,), (True,)]
+        assert set(immediate_pongs) == {True}
 
 
 async def test_worker_leaves_a_gateway_that_stays_cut_off_from_the_ledger(monkeypatch):
