@@ -205,6 +205,11 @@ def apply_seal(claimed: dict[int, TrainingSample], contents: BatchContents) -> l
     for sample in map(claimed.__getitem__, contents.reexecuted_ids):
         if not sample.record.is_reexecuted:
             sample.record = replace(sample.record, is_reexecuted=True)
+    for sample_id, (reward, code, components) in contents.scores.items():
+        sample = claimed[sample_id]
+        sample.record = replace(
+            sample.record, reward=reward, score_status_code=code, encoded_components=components
+        )
     return [claimed[sample_id] for sample_id in contents.sample_ids]
 
 

@@ -88,6 +88,8 @@ class BatchContents(Struct, array_like=True):
     # By sample ID, for the samples that are not standardized against `statistics`.
     baselines: dict[int, Baseline] = {}
     set_rewards: SetRewards = {}
+    # By sample ID, where a claim may have others: the reward, status code and encoded components.
+    scores: dict[int, tuple[float, int, bytes]] = {}
 
     def add_part(self, part: "BatchContents") -> None:
         self.sample_ids += part.sample_ids
@@ -95,6 +97,7 @@ class BatchContents(Struct, array_like=True):
         self.context_token_counts |= part.context_token_counts
         self.reexecuted_ids += part.reexecuted_ids
         self.baselines |= part.baselines
+        self.scores |= part.scores
         for key, statistics in part.set_rewards.items():
             add_set_rewards(self.set_rewards, key, statistics)
 

@@ -107,11 +107,14 @@ def _prepare_groups(
         batch.sample_ids += sample_ids
         batch.reexecuted_ids += claim.reexecuted_ids
         batch.statistics[group.group_id] = claim.statistics
+        if group.has_second_score:
+            _add_scores(batch, state.samples.find_all(sample_ids))
     # Before the others are selected, since they may repeat these.
     state.batches.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
     parts = select_members(state, request, other_ids, batch.statistics)
     add_baselines(state, batch, whole_parts, parts)
     _add_members(state, batch, [sample for _, members in parts for sample in members])
+    _add_scores(batch, [s for group, members in parts if group.has_second_score for s in members])
     state.batches.prepared_batches[batch_id] = batch
     return batch, whole_parts
 
@@ -291,6 +294,12 @@ def _add_members(state: CellState, batch: BatchContents, samples: list[Sample]) 
         if sample.version < state.min_version
     }
     state.batches.prepared_ids |= dict.fromkeys(sample_ids, AbortAction.RELEASE)
+
+
+def _add_scores(batch: BatchContents, samples: list[Sample]) -> None:
+    for each in samples:
+        score = each.reward or 0.0, each.score_status_code, each.encoded_components
+        batch.scores[each.sample_id] = score
 
 
 def _complete_batch(state: CellState, batch_id: BatchId) -> None:

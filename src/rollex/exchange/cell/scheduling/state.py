@@ -131,6 +131,8 @@ class Group(Struct, array_like=True, gc=False):
     resumed_ids: tuple[int, ...] = ()
     # The samples that were leased for a delivery credit after the group was reopened.
     credited_retry_ids: tuple[int, ...] = ()
+    # Whether a member was scored again, so that an earlier claim may have another score.
+    has_second_score: bool = False
 
 
 class Gateway(Struct, array_like=True):

@@ -55,6 +55,8 @@ def pass_rescores(state: CellState, passed: list[tuple[int, Check, Verdict | Vot
             scored.append((worker, sample, check))
             if worker.enrollment_source:
                 refund_working_key(state, worker)
+        elif group := state.scheduling.groups.get(sample.task_id // state.settings.group_size):
+            group.has_second_score = True
         sample.reward, sample.encoded_components = vote.reward, vote.encoded_components
         sample.score_status_code = SCORE_STATUS_CODES.get(vote.detail, 0)
     for status in dict.fromkeys(statuses):
