@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from transformers import AutoModelForCausalLM
 
 from rollex import (
-    FinishReason,
     TrainerState,
     Weights,
     compute_digest,
@@ -26,6 +25,7 @@ from rollex import (
     verify_checkpoint,
 )
 from rollex.environments import load_environment
+from rollex.execution.engine import Engine
 from rollex.execution.episodes import build_request, generate_episodes
 from rollex.policies import load_policy
 from rollex.policies.huggingface import export_weights
@@ -55,17 +55,10 @@ class Evaluator:
             problems,
             [build_request(problem, 0, greedy) for problem in problems],
         )
-        score_sum = sum(
-            environment.score_completion(problem, self.decode_last_turn(generation)).value
-            for problem, generation in zip(problems, generations, strict=True)
-            if generation.finish_reason is FinishReason.STOP
-        )
-        return replace(state, metrics={**state.metrics, "accuracy": score_sum / len(problems)})
-
-    def decode_last_turn(self, generation):
-        return self.policy.decode_tokens(
-            replace(generation, token_ids=generation.split_turns()[-1])
-        )
+        engine = Engine(self.policy, environment, greedy)
+        scores = map(engine.score_own_generation, problems, generations)
+        accuracy = sum(score.value for score in scores) / len(problems)
+        return replace(state, metrics={**state.metrics, "accuracy": accuracy})
 
 
 class Trainer(Evaluator):

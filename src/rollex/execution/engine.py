@@ -47,7 +47,7 @@ from rollex.protocol.payloads import (
     encode_payload,
 )
 from rollex.protocol.reasoning import find_open_delimiter, strip_reasoning
-from rollex.protocol.run import PluginSpec, SamplingParameters
+from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 
 T = TypeVar("T")
 
@@ -210,6 +210,10 @@ class Engine:
             return encode_payload(Payload(generation, score.value, score.is_exact))
         except Exception as error:
             return build_failure(error)
+
+    def score_own_generation(self, problem: Problem, generation: Generation) -> Score:
+        """Score the result of `generate_episodes` as a verifier would."""
+        return self._score_generation(Job(0, 0, problem, 0), generation)
 
     def score_case(self, job: Job, completion: str) -> Score | Failure:
         try:
