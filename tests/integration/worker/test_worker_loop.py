@@ -8,7 +8,7 @@ import pytest
 from nacl.signing import SigningKey
 
 from rollex.execution.interface import Failure
-from rollex.gateway.channel import Channel
+from rollex.gateway import channel
 from rollex.protocol import commands
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.limits import SESSION_TIMEOUT_S
@@ -247,22 +247,23 @@ async def test_worker_leaves_a_dead_or_paused_gateway_and_keeps_its_leases(is_pa
 
 @pytest.fixture
 def immediate_pongs(monkeypatch):
-    """For each ping that a gateway reads, whether it answers in that event loop iteration."""
-    results, last_sent = [], {}
-    receive_message, send_message = Channel.receive_message, Channel.send_message
+    """For each ping that a gateway decodes, whether it answers in that event loop iteration."""
+    results, pongs = [], []
+    decode_message, send_message = channel.decode_worker_message, channel.Channel.send_message
 
-    async def receive_and_check(channel):
-        if isinstance(message := await receive_message(channel), Ping):
-            sent = last_sent[channel] = []
-            asyncio.get_running_loop().call_soon(lambda: results.append(Pong in sent))
+    def decode_and_check(data):
+        if isinstance(message := decode_message(data), Ping):
+            count = len(pongs)
+            asyncio.get_running_loop().call_soon(lambda: results.append(len(pongs) > count))
         return message
 
-    def send_and_record(channel, message):
-        last_sent.get(channel, []).append(type(message))
-        send_message(channel, message)
+    def send_and_record(self, message):
+        if isinstance(message, Pong):
+            pongs.append(message)
+        send_message(self, message)
 
-    monkeypatch.setattr(Channel, "receive_message", receive_and_check)
-    monkeypatch.setattr(Channel, "send_message", send_and_record)
+    monkeypatch.setattr(channel, "decode_worker_message", decode_and_check)
+    monkeypatch.setattr(channel.Channel, "send_message", send_and_record)
     return results
 
 
