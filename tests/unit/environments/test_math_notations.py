@@ -5,6 +5,7 @@ import re
 import pytest
 
 from rollex import Problem, Score
+from rollex.environments.interface import ScoreStatus
 from rollex.environments.math_problems import MathEnvironment
 from rollex.environments.problem_files import UnsolvableRowError
 from tests.support.known_issues import mark_known_issue
@@ -220,6 +221,8 @@ def test_a_character_that_some_python_lacks_convicts_nobody(answer, is_reproduci
         ("5", r"\boxed{5}", Score(1.0)),
         ("5", "#### 6", Score(0.0)),
         ("5", r"\boxed 5.5", Score(0.0, is_reproducible=False)),
+        ("5", r"\boxed{5} No, the answer is -5.", Score(0.0, ScoreStatus.UNPARSED, False)),
+        ("5", r"\boxed{5} No, the answer is \(4\).", Score(0.0, ScoreStatus.UNPARSED, False)),
         ("proof", r"\boxed{proof}", Score(0.0, is_reproducible=False)),
         ("(1)(4)", "#### (4)", Score(0.0, is_reproducible=False)),
     ],
@@ -354,6 +357,40 @@ def test_a_rejected_box_is_no_answer():
     check_rewards(1, "7", [r"Step $\boxed{7}$ is incorrect."], "Which step is wrong?")
 
 
+@pytest.mark.parametrize(
+    ("prompt", "template"),
+    [
+        ("Find the maximum and the minimum, respectively.", r"\boxed{f(2) = A, f(1) = B}"),
+        ("Find $(x,y)$.", r"\boxed{(y, x) = (B, A)}"),
+        ("Find $(x,y)$.", r"\boxed{(x, y) = (A, B)}"),
+        ("Find $x$ and $y$, respectively.", r"\boxed{\left(y,x\right)=(B,A)}"),
+        (
+            "Find the length and the width, respectively.",
+            r"It is \boxed{B} meters in width and \boxed{A} meters in length.",
+        ),
+        (
+            "Find the sum and the product, respectively.",
+            r"The product is \boxed{B} and the sum is \boxed{A}.",
+        ),
+    ],
+)
+@pytest.mark.parametrize(("first", "second", "expected"), [("8", "3", 1), ("3", "8", 0)])
+def test_names_and_labels_decide_the_order(prompt, template, first, second, expected):
+    reference = "8, 3" if "respectively" in prompt else "(8, 3)"
+    check_rewards(expected, reference, [template.replace("A", first).replace("B", second)], prompt)
+
+
+def test_a_labeled_box_may_have_a_thousands_separator():
+    completion = r"The mean is \boxed{1{,}200} and the median is \boxed{800}."
+    check_rewards(1, "1200, 800", [completion], "Find the mean and the median, respectively.")
+
+
+def test_a_signed_or_delimited_number_withdraws_only_another_answer():
+    completions = [rf"\boxed{{-3}} So the answer is {each}." for each in ("-3", r"\(-3\)")]
+    check_rewards(1, "-3", completions)
+    check_rewards(0, "3", [each.replace("{-3}", "{3}") for each in completions])
+
+
 def test_a_denied_box_is_no_answer():
     check_rewards(0, "7", [r"It is not $\boxed{7}$. The sum is 8.", r"It can't be \boxed{7}"])
     check_rewards(1, "7", [r"It is not 8, but $\boxed{7}$."])
@@ -380,6 +417,13 @@ def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
     [
         (0, "Add them.", "7", r"One might get $\boxed{7}$. I forgot to carry, so the sum is 8."),
         (0, "How many of 10 are not red, if 3 are?", "7", r"It is not $\boxed{7}$."),
+        (0, "Find x.", "3", r"\boxed{3} No, the answer is $\frac{1}{3}$."),
+        (
+            0,
+            "Find the length and the width, respectively.",
+            "8, 3",
+            r"The width and the length are \boxed{8} and \boxed{3}, respectively.",
+        ),
         (1, "Find all n.", "all even numbers", r"\boxed{\text{every even number}}"),
         (
             1,

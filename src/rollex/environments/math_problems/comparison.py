@@ -38,6 +38,8 @@ _NAMED_ITEM = re.compile(
     r"""(?x) (?P<name> (?:[a-zA-Z]|\\[a-zA-Z]+) (?:_\{?[0-9]{1,9}\}?|\(-?[0-9]{1,9}\))?
     | (?:\\angle\ )?[A-Z]{1,4} ) \ ?=\ ? (?P<value>.+)"""
 )
+_NAMED_TUPLES = re.compile(r"\( ?([a-zA-Z](?: ?, ?[a-zA-Z])+) ?\) ?(?:=|\\in\b).*")
+_TUPLE = re.compile(r"\(((?:[^()]|\([^()]*\))*)\)")
 _ELLIPSIS = re.compile(r", ?(?:\\[lc]?dots|…|\.*) ?$")
 _POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
 _ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
@@ -75,6 +77,8 @@ class _Comparison:
 
     def is_correct(self, answer: str) -> bool:
         actual, values = self._parse(answer), self._reference.values
+        if "=" not in self._text and (text := _reorder_tuples(answer, self._prompt)):
+            actual = self._parse(text)
         if self._reference.type is ReferenceType.YES_OR_NO:
             texts = values[1].text, re.sub("^There (?:is|are) ", "", values[1].text)
             is_same_text = normalize_text(actual.text) in map(normalize_text, texts)
@@ -295,6 +299,22 @@ class _Comparison:
         timeout_s = _COMPARISON_TIMEOUT_S if has_alarm else None
         is_alike = len(first) == len(second)
         return is_alike and compare_expressions(first, second, timeout_s, self._prompt)
+
+
+def _reorder_tuples(answer: str, prompt: str) -> str | None:
+    """Return `(x, y) = (2, 1)` for `(y, x) = (1, 2)` if the prompt has that other order."""
+    if not (match := _NAMED_TUPLES.fullmatch(notation.remove_formatting(answer))):
+        return None
+    names = re.split(" ?, ?", match[1])
+    if (order := prompts.find_tuple_order(names, prompt)) is None or order == names:
+        return None
+
+    def reorder_items(group: re.Match[str]) -> str:
+        if len(items := group[1].split(",")) != len(names):
+            return group[0]
+        return f"({', '.join(items[names.index(name)].strip() for name in order)})"
+
+    return _TUPLE.sub(reorder_items, match[0])
 
 
 def _format_sequence(text: str, prompt: str) -> str:

@@ -26,7 +26,9 @@ _REJECTION = re.compile(
 # In "step 2 is wrong", the box names a part of the prompt, and the words are the answer's reason.
 _ITEM_NOUN = re.compile(r"(?i)\b(?:step|statement|claim)[\s$]*(?:\\\( ?)?\Z")
 _NEXT_WORD = re.compile(
-    r"(?:[ $(]|\\[)\]]){0,8}(?:(?:[a-z]{1,2}|units|for|the|its) \(?){0,3}([a-zA-Z]+)"
+    r"(?:[ $(]|\\[)\]]){0,8}"
+    # Before "in" or "for", a word is a unit.
+    r"(?:(?:[a-z]{1,2}|units|for|the|its|(?!and\b)[a-z]+(?= (?:in|for) )) \(?){0,3}([a-zA-Z]+)"
 )
 
 _TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
@@ -36,7 +38,8 @@ _LINE = re.compile(
     rf"(?m)(?:(?<!#)(?P<hashes>####)(?!#)|(?:^|(?<=[.!>] )|(?<=>))(?!#### ){LABEL})(?P<content>.*)"
 )
 _SECTION_NUMBER = re.compile(r"\d(?:\.\d)?[.):]|\d+(?:\.\d+)*[.):]? [A-Z][a-z].*")
-_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)[ :$*]+(\d.{0,99})")
+_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)(?:[ :$*]|\\[($])+(-?\d.{0,99})")
+_GROUP = re.compile(r"\([^()]*\)|\[[^][]*\]|\{[^{}]*\}")
 _DENIAL = re.compile(r"\b(?:no|not|or)\b")
 _MAX_ASSIGNMENT_LENGTH = 40
 # Earlier marks are not read, which bounds the time for a completion that repeats itself.
@@ -98,7 +101,11 @@ def extract_answer(
 
 
 def has_irregular_box(text: str) -> bool:
-    """Whether a box has no braces, or is denied or rejected. 0.7.0 reads those differently."""
+    """Whether a box has no braces, or is denied, rejected or withdrawn as 0.7.0 does not see."""
+    if any(
+        re.search(r"[-\\]", text[m.start() : m.start(1) + 1]) for m in _STATED_NUMBER.finditer(text)
+    ):
+        return True
     if any(match["digits"] or _is_denied(match) for match in BOX.finditer(text)):
         return True
     return any(_REJECTION.match(text, box.end) for box in _list_boxes(text, True, True))
@@ -207,7 +214,7 @@ def _join_labeled_boxes(text: str, boxes: list[_Mark], labels: Sequence[str]) ->
         start = max(previous_end, box.start - MAX_ANSWER_LENGTH)
         sentence = re.split(r"[.?!]\s", text[start : box.start].lower())[-1]
         found = [label for label in labels if re.search(rf"\b{label}\b", sentence)]
-        if len(found) != 1 or "," in box.content or _DENIAL.search(sentence):
+        if len(found) != 1 or "," in _GROUP.sub("", box.content) or _DENIAL.search(sentence):
             return ""
         contents[found[0]] = box.content
     return ", ".join(contents[label] for label in labels) if len(contents) == len(labels) else ""

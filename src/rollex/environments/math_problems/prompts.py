@@ -46,7 +46,12 @@ _OPERATION = re.compile(r"[\w{}\\]+(?: ?[-+*/^=<>] ?[-\w{}\\]+)+|\b\d+[a-zA-Z]\b
 _HYPHEN = re.compile(r"-(?=[a-z]{4})")
 _HINT = re.compile(r"(?i)\bhint\b[^.?!]*")
 _VALUE_ORDER = re.compile(r"(?i)ing order|st to\b")
-_COMPARATIVE = re.compile(r"(?i)\b(?:larg|small|great|less|bigg)e(?:r|st)\b")
+_COMPARATIVE = re.compile(
+    r"(?i)\b(?:(?:larg|small|great|less|bigg|high|low)e(?:r|st)|least|m(?:ax|in)(?:im\w+)?)\b"
+)
+_NAME_TUPLE = re.compile(r"\( ?([a-zA-Z](?: ?, ?[a-zA-Z])+) ?\)")
+# Of three letters, only a few nouns and adjectives are labels. Most such words are function words.
+_ITEM_LABEL = re.compile(r"(?<![\\\w])(?:[a-z]{4,}|sum|age|gcd|lcm|max|min|old|new)\b")
 _VALUE_DIRECTION = re.compile(
     r"""(?ix) \b(?: (?P<increasing> (?:increas|ascend)ing\ order | (?:least|smallest|lowest)\ to )
     | (?:decreas|descend)ing\ order | (?:greatest|largest|highest)\ to )"""
@@ -158,6 +163,15 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
     return sorted(names, key=lambda name: int(parts[name][1]))
 
 
+def find_tuple_order(names: list[str], prompt: str) -> list[str] | None:
+    """Return `names` in the order of the prompt's tuples of them, if those all agree."""
+    tuples = {tuple(re.split(" ?, ?", each)) for each in _NAME_TUPLE.findall(prompt)}
+    orders = [list(each) for each in tuples if sorted(each) == sorted(set(names)) == sorted(names)]
+    if not orders and len(set(names)) == len(names) and is_order_requested(prompt):
+        return sort_names(names, prompt)
+    return orders[0] if len(orders) == 1 else None
+
+
 def is_exclusion_requested(prompt: str) -> bool:
     """Whether the request itself has a negation, as in "What value can x not take?"."""
     return _NEGATED_REQUEST.search(prompt) is not None
@@ -172,7 +186,7 @@ def list_item_labels(prompt: str) -> list[str]:
     """Return a distinct word for each item of "Find the length and the width, respectively"."""
     request, separator, _ = (_find_order_request(prompt) or "").lower().rpartition(", respectively")
     items = re.split(r",? and |, ", _REQUEST_VERB.sub("", request)) if separator else []
-    words = [re.findall(r"(?<![\\\w])[a-z]{4,}\b", item) for item in items]
+    words = [_ITEM_LABEL.findall(item) for item in items]
     labels = [
         next((word for word in own if sum(word in each for each in words) == 1), "")
         for own in words
