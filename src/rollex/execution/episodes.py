@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from rollex.environments.tools import ChangedTool, MachineCheckingTool, load_tool
+from rollex.environments.tools import ChangedTool, MachineCheckingTool, TimedTool, load_tool
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies.interface import EpisodePolicy, GenerationRequest, Policy
 from rollex.protocol.errors import ConfigError, RollexError
@@ -75,7 +75,10 @@ class Episode:
                 )
                 expected = earlier if earlier.token_ids == reported_ids else expected
             if expected.token_ids != reported_ids:
-                suffix = TIMEOUT_SUFFIX if None in (expected.token_ids, reported_ids) else ""
+                may_be_timeout = reported_ids is None or (
+                    expected.token_ids is None and self._may_answer_on_faster_host(turns)
+                )
+                suffix = TIMEOUT_SUFFIX if may_be_timeout else ""
                 return f"the tool gives another output after turn {len(turns)}{suffix}"
             length += len(expected.token_ids or ())
         if (reason := reported.finish_reason) != expected.finish_reason:
@@ -98,6 +101,12 @@ class Episode:
             if delimiter := find_last_delimiter(policy.decode_turn(turn + template_ids)):
                 return delimiter
         return ""
+
+    def _may_answer_on_faster_host(self, turns: list[list[int]]) -> bool:
+        if not isinstance(self._tool, TimedTool):
+            return True
+        texts = list(map(self._policy.decode_turn, turns))
+        return self._tool.may_answer_on_faster_host(self._request.prompt, texts)
 
     def _answer_turn(
         self,

@@ -44,6 +44,12 @@ class ChangedTool(Protocol):
         """Return the answer that a worker of the previous release gets. A rescore accepts it."""
 
 
+@runtime_checkable
+class TimedTool(Protocol):
+    def may_answer_on_faster_host(self, prompt: str, turns: Sequence[str]) -> bool:
+        """Whether a timeout can explain why `answer_turn` has returned None on this host only."""
+
+
 def load_tool(spec: PluginSpec) -> Tool:
     """Return the tool that `spec` names, or raise `PluginError`. Episodes share the instance."""
     return _load_encoded_tool(msgpack.encode(spec))
