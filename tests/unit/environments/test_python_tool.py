@@ -120,3 +120,15 @@ def test_the_observation_is_what_the_program_printed(source, expected, earlier):
 
 def test_the_hash_of_none_is_that_of_every_python():
     assert run_code("hash(None), {None: 1}[None]") == "(4238894112, 1)"
+
+
+@pytest.mark.parametrize(
+    ("turns", "expected"),
+    [
+        (["<code>while True: pass</code>"], True),
+        (["No call."], False),
+        (["<code>1</code>"] * 2, False),
+    ],
+)
+def test_only_a_permitted_call_can_time_out(turns, expected):
+    assert PythonTool(max_calls=1).may_answer_on_faster_host("", turns) == expected

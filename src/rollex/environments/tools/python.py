@@ -9,7 +9,6 @@ from functools import cache
 from importlib.resources import files
 
 import msgspec
-from msgspec.structs import replace
 
 from rollex.environments.sandbox import (
     LoadedProgram,
@@ -36,8 +35,6 @@ _ADDRESS = re.compile(r"(?<= at 0x)(?:[0-9a-f]{6,16}(?=[>;]|, file )|7[0-9a-f]{1
 _EARLIER_ADDRESS = re.compile(r"(?<= at 0x)[0-9a-f]{6,16}")
 # A rescore replays all calls of an episode, and is killed after 60 s.
 _MAX_EPISODE_TIME_S = 40
-# A call that exceeds the first has ended on no host within a `timeout_s` of at most the second.
-_EXTENDED_TIMEOUT_S, _MAX_REFUTABLE_TIMEOUT_S = 20.0, 5.0
 _MAX_STDOUT_BYTES, _EARLIER_STDOUT_BYTES = 2**22, 2**16
 _MAX_OUTPUT_CHARACTERS = 2**14
 # `LoadedProgram` limits the time of all its runs.
@@ -94,27 +91,21 @@ class PythonTool:
         return self._run_call(turns, is_earlier=True)
 
     def may_answer_on_faster_host(self, prompt: str, turns: Sequence[str]) -> bool:
-        if self._limits.timeout_s > _MAX_REFUTABLE_TIMEOUT_S:
-            return self._find_call(turns) is not None
-        limits = replace(self._limits, timeout_s=_EXTENDED_TIMEOUT_S)
-        return self._run_call(turns, is_earlier=False, limits=limits) is not None
+        return self._find_call(turns) is not None
 
     def _find_call(self, turns: Sequence[str]) -> str | None:
         before_end, end, _ = turns[-1].rpartition(self._call_end)
         _, start, call = before_end.rpartition(self._call_start)
         return call if start and end and len(turns) <= self._max_calls else None
 
-    def _run_call(
-        self, turns: Sequence[str], *, is_earlier: bool, limits: SandboxLimits | None = None
-    ) -> str | None:
+    def _run_call(self, turns: Sequence[str], *, is_earlier: bool) -> str | None:
         if (call := self._find_call(turns)) is None:
             return None
         if (source := _parse_json_call(call) if self._is_chat else call) is None:
             return _MALFORMED_CALL_OUTPUT
         if fenced := _FENCED_CODE.fullmatch(source):
             source = fenced[1]
-        interpreter = _get_interpreter(limits or self._limits)
-        result = interpreter.run_source(source.strip(), is_earlier=is_earlier)
+        result = _get_interpreter(self._limits).run_source(source.strip(), is_earlier=is_earlier)
         if result.exit_code is None:
             return None
         error = "Error: too much output" if result.status is ProgramStatus.OUTPUT_LIMIT else ""

@@ -114,6 +114,16 @@ def test_difference_from_a_tool_timeout_is_provisional(setup, tool, monkeypatch,
     assert failures and all(each.is_impossible and each.is_provisional for each in failures)
 
 
+@pytest.mark.parametrize("has_call", [False, True])
+def test_an_output_without_a_call_is_no_timeout(setup, tool, has_call):
+    engine, _, generations = setup
+    tool.answer_turn = lambda prompt, turns: None
+    tool.may_answer_on_faster_host = lambda prompt, turns: has_call
+    pairs = [(job, each) for job, each in zip(JOBS, generations, strict=True) if each.observations]
+    failures = [engine.score_payload(job, encode_generation(each)) for job, each in pairs]
+    assert {(each.is_impossible, each.is_provisional) for each in failures} == {(True, has_call)}
+
+
 def test_rescore_derives_the_turns(setup):
     engine, versions, generations = setup
     job, honest = next(
