@@ -33,6 +33,7 @@ def environment():
         ("np.testing.assert_allclose(candidate(3), 1.5)", "x / 2", "[[]]"),
         ("assert np.allclose(np.diff(candidate(1)), 0.5)", "[0.0]", "[0.0, 1.0]"),
         ("assert not np.allclose(candidate(5), [5.0])", "[6.0]", "[]"),
+        ("assert np.allclose(candidate([]), 0.0)", "0.0", "x"),
         ("assert np.isclose(b=candidate(3), a=1.5).all()", "x / 2", "[]"),
         ("assert np.allclose(np.array(candidate(3)), 1.5)", "x / 2", "[]"),
         ("a, b = candidate(3), candidate(0); assert np.allclose(a, 1.5)", "x / 2", "x and []"),

@@ -133,7 +133,7 @@ class Channel:
                 else:
                     outcome, value = self._send_request(operation, key, *arguments)
             if outcome == _RETURN_ARGUMENT and operation == "__call__":
-                return arguments[0][value]
+                outcome, value = _RETURN, arguments[0][value]
             # A suppressed error would skip the assertions that follow it.
             has_error = operation == "__exit__" and arguments[0] is not None
             if has_error and not self._is_program and outcome == _RETURN and value:
