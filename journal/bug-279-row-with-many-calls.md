@@ -14,6 +14,9 @@ No rule on the tests can decide it: `while n < 10**6: n = f(n)` makes a million 
 - Stopping at 250,000 calls shortens each attempt. But a correct program that now ends in time with more calls would be dropped, while a wrong one still scores 0.
 - Remembering the row after one such sample lets one program with a long generator disable a sound row, and makes a reward depend on earlier samples.
 
+A third was tried: skipping the row if either stub exceeds the limit. It finds that loop, and skips none of 141 published tests with a `while`. But it skips sound tests that double `n` up to a million, or follow Collatz's sequence from 9, and misses a walk over a million linked nodes.
+A longer time limit failed too: [bug 496](bug-496-round-trips-drop-correct-programs.md).
+
 **Cost.** One or two sandbox runs when such a row loads.
 
 **Test.** `test_a_row_with_too_many_calls_is_skipped_without_a_solution`, whose last case is expected to fail.

@@ -3,6 +3,7 @@
 import pytest
 
 from rollex.protocol.commands import Certainty, Outcome
+from rollex.protocol.samples import SampleState
 from tests.support.known_issues import mark_known_issue
 from tests.support.voters import FIRST, SECOND, THIRD, Scenario
 
@@ -47,3 +48,34 @@ def test_repeats_stop_forged_tool_outputs_that_the_first_host_passes(certainty):
         for lease in scenario.volunteer.request_grant(1).leases:
             scenario.volunteer.submit(lease)
     assert sum(trained_counts[FORGERY_COUNT // 2 :]) == 0
+
+
+@pytest.mark.parametrize(
+    ("standby_hosts", "hosts", "certainty", "is_charged"),
+    [
+        ("bc", "bc", Certainty.VARIABLE, False),
+        ("bc", "bc", Certainty.REPRODUCIBLE, True),
+        ("bc", "ab", Certainty.VARIABLE, True),
+        ("abc", "bc", Certainty.VARIABLE, True),
+    ],
+)
+def test_timeouts_of_standbys_alone_are_no_lost_leases(standby_hosts, hosts, certainty, is_charged):
+    scenario = Scenario(False, "abc", standby_hosts=standby_hosts)
+    if FIRST in hosts:
+        scenario.cast_vote(FIRST, Outcome.DOUBTFUL, certainty=certainty)
+    scenario.advance_while_polling(15, hosts)
+    loss_rate = scenario.worker.loss_rate
+    for host in hosts.replace(FIRST, ""):
+        scenario.take_and_vote(host, Outcome.DOUBTFUL, certainty=certainty)
+    assert scenario.sample_state is SampleState.REJECTED
+    assert (scenario.worker.loss_rate > loss_rate) == is_charged
+    assert scenario.worker.worker_id in scenario.verification.rejection_debts
+
+
+@mark_known_issue("bug 536: two timeouts reject a sample that the first host would pass")
+def test_an_episode_that_only_slow_standbys_have_run_is_not_rejected():
+    scenario = Scenario(False, "abc", standby_hosts="bc")
+    scenario.advance_while_polling(15, "bc")
+    for host in (SECOND, THIRD):
+        scenario.take_and_vote(host, Outcome.DOUBTFUL, certainty=Certainty.VARIABLE)
+    assert scenario.sample_state is not SampleState.REJECTED

@@ -19,7 +19,7 @@ from rollex.exchange.cell.verification.holds import add_holds
 from rollex.exchange.cell.verification.state import Check, Vote
 from rollex.exchange.cell.verification.trust import deduct_credit_at_stake
 from rollex.exchange.cell.verification.voters import record_disagreements
-from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.commands import Verdict
 from rollex.protocol.limits import NO_PAYLOAD_DETAIL
 from rollex.protocol.records import Ban, BanCause, UndecidedCause, UndecidedChecks
 from rollex.protocol.samples import Sample
@@ -161,7 +161,7 @@ def _discard_undecided_sample(
     discard_sample(state, sample, target, is_failure=is_fresh, is_credible=is_credible)
     if has_debt and rejections.add_debt(state, worker, rejections.REJECTION_DEBT):
         return True
-    if not is_audit and any(vote.outcome is Outcome.DOUBTFUL for vote in check.votes):
+    if not is_audit and rejections.is_irreproducible(state, check):
         rejections.charge_rejection(state, worker)
     return False
 

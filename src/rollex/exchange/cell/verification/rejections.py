@@ -7,7 +7,7 @@ rare ones of an honest worker cost nothing.
 from rollex.exchange.cell.scheduling.throttling import record_loss
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.exchange.cell.verification.state import Check, RejectionDebt
-from rollex.protocol.commands import Outcome
+from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.samples import Sample
 
 REJECTION_DEBT = 1.0
@@ -26,6 +26,20 @@ def is_caused_by_worker(state: CellState, sample: Sample, check: Check) -> bool:
     )
     outcomes = {vote.outcome for vote in check.votes}
     return bool(outcomes) and Outcome.PASS not in outcomes and not is_problem_suspected
+
+
+def is_irreproducible(state: CellState, check: Check) -> bool:
+    """Standbys may be slow, so their timeouts do not count unless another host has voted too."""
+    voters = state.verification.voters
+    first_hosts = {
+        host for host, each in voters.items() if not each.is_standby and each.can_vote(False)
+    }
+    is_replaced = bool(first_hosts) and first_hosts.isdisjoint(vote.host for vote in check.votes)
+    return any(
+        vote.outcome is Outcome.DOUBTFUL
+        and not (is_replaced and vote.certainty is Certainty.VARIABLE)
+        for vote in check.votes
+    )
 
 
 def is_credible(state: CellState, worker: Worker) -> bool:
