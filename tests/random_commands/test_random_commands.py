@@ -5,7 +5,6 @@ import sys
 from pathlib import Path
 
 from tests.random_commands.liveness import CONFIGURATIONS
-from tests.support.known_issues import mark_known_issue
 
 
 def run_search(*arguments):
@@ -35,6 +34,5 @@ def test_short_steps_throttle_no_honest_worker():
     run_search("--check", "hostile-key", "--first-seed", 4, "--seeds", 1)
 
 
-@mark_known_issue("rejected payloads stay in the mean payload size")
 def test_rejected_payloads_change_the_mean_size_within_bounds():
     run_search("--check", "hostile-key", "--first-seed", 67, "--seeds", 1)
