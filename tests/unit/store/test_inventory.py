@@ -16,8 +16,7 @@ from rollex.ledger.blobstore.inventory import (
     Inventory,
 )
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH
-from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, SAMPLE_RECEIPT_LIFETIME_MS
-from tests.support.known_issues import mark_known_issue
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, SAMPLE_RECEIPT_LIFETIME_MS, Upload
 
 A, B = b"a" * 32, b"b" * 32
 
@@ -89,13 +88,31 @@ def test_store_with_a_lagging_applier_gives_and_honors_current_receipts() -> Non
     assert node.poll_feed(receipt.expires_at_ms + 1) == [A]
 
 
-@mark_known_issue("a bulk receipt's lifetime starts at the applied time")
 def test_store_with_a_lagging_applier_gives_an_unexpired_bulk_receipt() -> None:
     node, commit_time_ms = Node(), 2 * BULK_RECEIPT_LIFETIME_MS
     node.register_store()
     node.inventory.record_commit_time(commit_time_ms)
 
     assert node.inventory.issue_receipt([A], is_bulk=True).expires_at_ms > commit_time_ms
+
+
+@pytest.mark.parametrize("lag_ms", [20_000, 100_000, 101_000, 149_000, 600_000])
+@pytest.mark.parametrize("revoked_share", [0.5, 1.5])
+def test_lagging_store_keeps_a_blob_while_the_ledger_accepts_its_bulk_receipt(
+    lag_ms: int, revoked_share: float
+) -> None:
+    node, revoked_at_ms = Node(), round(revoked_share * lag_ms)
+    node.register_store()
+    node.inventory.record_commit_time(lag_ms)
+    receipt = node.inventory.issue_receipt([A], is_bulk=True)
+    assert receipt.expires_at_ms - lag_ms > BULK_RECEIPT_LIFETIME_MS / 2
+
+    node.table.revoke_receipts([A], revoked_at_ms)
+    garbage = node.poll_feed(revoked_at_ms)
+
+    is_accepted = node.table.list_unrevoked_receipts(Upload([(A, 1)], [receipt]))
+    assert not (garbage and is_accepted)
+    assert A in garbage + node.poll_feed(max(revoked_at_ms, receipt.expires_at_ms) + 1)
 
 
 @pytest.mark.parametrize("is_copied", [False, True])

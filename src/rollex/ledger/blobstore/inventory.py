@@ -22,6 +22,8 @@ from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH, DigestSchedule
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
 from rollex.protocol.envelopes import check_same_run
 
+# Clients discard a bulk receipt that is half of its lifetime older than another.
+_MAX_REVOCABLE_LAG_MS = get_receipt_lifetime_ms(is_bulk=True) // 3
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
 REPAIR_RETRY_DELAY_S = 0.5
@@ -187,11 +189,13 @@ class Inventory:
 
         Deletion follows the applied time, so any expiry is safe. A sample's counts from the last
         committed entry, or a lagging applier would make it useless. A bulk receipt's expiry also
-        tells which revocations the store had applied.
+        tells which revocations the store had applied. So when a long lag makes that count from the
+        committed entry too, the store keeps the blobs until the expiry despite any revocation.
         """
-        issued_at_ms = self._time_ms if is_bulk else max(self._time_ms, self._commit_time_ms)
+        is_revocable = is_bulk and self._commit_time_ms - self._time_ms <= _MAX_REVOCABLE_LAG_MS
+        issued_at_ms = self._time_ms if is_revocable else max(self._time_ms, self._commit_time_ms)
         expires_at_ms = issued_at_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
-        self._retain_blobs(digests, expires_at_ms, is_bulk=is_bulk)
+        self._retain_blobs(digests, expires_at_ms, is_bulk=is_revocable)
         return Receipt(self.node_index, self.incarnation, expires_at_ms)
 
     def record_commit_time(self, time_ms: int) -> None:
