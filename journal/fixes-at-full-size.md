@@ -46,4 +46,20 @@ The method, settings and faults are those of [the earlier runs](shared-machines.
 
 The learner's calls do not pass through the slow fleet or gateways, so their steal is an unlikely cause of the longer steps. The appliers stayed near saturation, where the earlier pace had left them partly idle for minutes.
 That probably delays each seal and publication, but no run isolated it. Leaders forked three times in the window, against once, which is too rare to lengthen every step.
-The long recovery may come from the fleet's delays, or from the one machine that led all three cells meanwhile. I did not find its cause.
+
+## The long recovery (open)
+
+A recovery ends once 90% of the reveals take under 1 s, for 5 s in a row. So it includes the time in which spare capacity drains the failover's backlog. The earlier run had idle appliers, and this one had none.
+`tests/support/intake_overload.py` shows that effect with a leader for 100 samples a second that stalls for 3 s, leases of 10 s and steps of 15 s:
+
+| Offered load, as a share of the capacity | Time until five such seconds | Such seconds among the 30 before the stall |
+|---|---|---|
+| 0.6 | 7 s | 30 |
+| 0.9 | 13 s | 30 |
+| 2 | 15 s | 20 |
+
+At capacity only fewer leases drain the backlog, and the leases that are out arrive for one more lease duration. The intake budget's own queue also fails the criterion in a third of all seconds.
+This is a model's result. It does not exclude the fleet's delays, or the one machine that led all three cells meanwhile, as further causes at full size.
+
+No fix was built. Keeping 40% of the capacity spare would cost that much of the rate. Acknowledging the newest reveals first would meet the criterion, but only by delaying the oldest, which are the nearest to going stale.
+The overloaded case of `test_reveals_are_timely_within_five_seconds_after_a_failover` is an expected failure.

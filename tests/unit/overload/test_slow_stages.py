@@ -66,6 +66,21 @@ def test_ledger_that_suddenly_loses_most_of_its_capacity_soon_has_a_short_queue(
                 assert cell.harness.state.scheduling.intake.max_sample_id is not None
 
 
+@pytest.mark.parametrize(
+    "load", [0.4, pytest.param(2, marks=mark_known_issue("no spare capacity drains the backlog"))]
+)
+def test_reveals_are_timely_within_five_seconds_after_a_failover(load):
+    with create_cell(load) as cell:
+        (leader := cell.stages[IntakeStage.LEDGER]).rate = CAPACITY
+        cell.run_for(10 * STEP_S)
+        leader.stall(3)
+        # The reveals of the first 5 s may be acknowledged in one more.
+        cell.run_for(5 + 1)
+        for _ in range(5):
+            latencies_s = cell.run_for(1).latencies_s
+            assert sum(latency_s <= 1 for latency_s in latencies_s) >= 0.9 * len(latencies_s)
+
+
 def test_steps_are_even_at_the_disk_limit():
     retention = RetentionSettings(disk_limit_mb=45)
     with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:
