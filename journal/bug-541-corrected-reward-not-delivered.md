@@ -8,6 +8,8 @@
 
 **Fix.** The one place that records a score marks the group if the sample had a score already. The seal of such a group returns its members' rewards, statuses and components, and the learner puts them into its records. A batch then has what its replay will have, whichever claim was sealed and whatever caused the second score.
 
+In the tester's case, 0 of 1,905 samples in three runs now had another reward, and each restart passed. The code before the fix gave 6 of 550 on the same cores.
+
 **Cost.** One more field in a group and in a batch. Other groups are still sealed without visiting their samples.
 
 **Test.** `tests/unit/learner/test_corrected_scores.py`.
