@@ -6,7 +6,7 @@
 
 **Cause.** A call that times out has no output, so the doubt is `VARIABLE`, and no such doubt refutes a pass.
 
-**Attempt.** A rescore ran such a call again for 20 s, four times the default timeout, and a second timeout made the doubt reproducible. It is the commit "Rerun a tool call that timed out for 20 s in a rescore", which the next one reverts.
+**Attempt.** A rescore ran such a call again for 20 s, four times the default timeout, and a second timeout made the doubt reproducible. It is commit 71161e4d, which the next one reverts.
 On real processes, a quarter of the programs never ended on the two standbys. Each standby then finished 6 such repeats in 170 s, always after the seal, and none of 224 samples was rejected. It would also have refuted honest episodes on standbys over four times as slow.
 What is left of it is the fix of bug [535](bug-535-output-without-a-call.md), so the model itself must now write the program that never ends.
 
