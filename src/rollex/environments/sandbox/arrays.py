@@ -1,6 +1,7 @@
 """NumPy's values on the sandbox's pipes. A process imports NumPy only when it receives one."""
 
 import functools
+import re
 import sys
 from collections import deque
 from collections.abc import Callable
@@ -13,6 +14,7 @@ _COMPARISONS = (
     *("allclose", "isclose", "array_equiv", "assert_allclose", "assert_almost_equal"),
     *("assert_array_almost_equal", "assert_array_equal", "assert_array_less", "assert_equal"),
 )
+_SIZE_USE = r"(?<!range\()\blen\(|\.(?:shape|size)\b"
 _OPERAND_KEYWORDS = ("a", "b", "a1", "a2", "x", "y", "actual", "desired")
 # Each is compared at every message while it is recorded.
 _MAX_EMPTY_RESULT_COUNT = 8
@@ -78,9 +80,12 @@ def patch_allclose(tests: str) -> Callable[[object], None] | None:
     """Make NumPy's comparisons raise if an operand is the program's result, and only one is empty.
 
     NumPy broadcasts the other operand to size 0, and so accepts `[]` for any scalar. An empty value
-    that the tests derive may be right. The caller passes each result to the returned function.
+    that the tests derive may be right, and so may any in tests that check sizes themselves.
+    The caller passes each result to the returned function.
     """
     if "numpy" not in tests or not (names := [name for name in _COMPARISONS if name in tests]):
+        return None
+    if re.search(_SIZE_USE, tests):
         return None
     import numpy
 

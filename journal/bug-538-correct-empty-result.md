@@ -1,0 +1,13 @@
+# A correct program scored 0 if its result was rightly empty
+
+**Found by** an independent model tester of the second fix of bug 493, on real processes.
+
+**How it showed.** Tests checked sizes 0, 1 and 5 with `len(result) == n and isclose(result, 0.5).all()`. The row had no solution, so it loaded, and the correct program scored 0.
+
+**Cause.** NumPy's comparisons raised for every empty result, even one whose size the tests had asserted.
+
+**Fix.** Tests that use `len`, other than in a `range`, or `.shape` or `.size`, get plain NumPy. No HumanEval+ row that compares with NumPy is among them.
+
+**Cost.** If such tests check the size of another value, an empty result passes their comparison, as in plain execution. A new row is still skipped if `return []` passes all of them.
+
+**Tests.** The cases with `len` and `shape` of `test_an_empty_value_is_close_only_to_an_empty_one`.
