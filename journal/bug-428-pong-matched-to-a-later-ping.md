@@ -10,6 +10,8 @@
 
 That was not enough: in a trace, a worker with little work had a late request for a third of the time, which barely outweighed the decay of its late time. The 5 s before a late request now count too. In the tester's script, both workers on the slow link then moved within two minutes.
 
+A further tester found that workers still stayed on a link that added 1.2 s: slow pongs make pings rare, and only a ping made the worker look at its requests. After a slow pong, a timer now does that.
+
 **Cost.** A worker whose own link is often that slow tries each gateway sooner, still once in 30 minutes.
 
-**Tests.** `test_each_of_several_pings_in_flight_measures_the_whole_delay` and `test_worker_with_few_requests_leaves_unless_late_ones_are_rare`.
+**Tests.** `test_each_of_several_pings_in_flight_measures_the_whole_delay`, `test_late_requests_count_although_no_ping_is_sent_beside_them` and `test_worker_with_few_requests_leaves_unless_late_ones_are_rare`.

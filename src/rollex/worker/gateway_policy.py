@@ -95,14 +95,16 @@ class _Lateness:
     """For how long one connection has recently had late requests."""
 
     def __init__(self, now: float) -> None:
-        self.is_link_fast = False
+        # None until the first pong.
+        self.is_link_fast: bool | None = None
+        self._oldest_request_time = math.inf
         self._late_s, self._updated_at, self._counted_until = 0.0, now, now
         # The last late request, and up to what it may raise `_late_s`.
         self._request_time, self._max_late_s = math.inf, 0.0
 
     def update_time_s(self, now: float, oldest_request_time: float) -> float:
         self._late_s = max(0.0, self._late_s - _LATE_TIME_DECAY_RATE * (now - self._updated_at))
-        self._updated_at = now
+        self._updated_at, self._oldest_request_time = now, oldest_request_time
         if now - oldest_request_time > LATE_REQUEST_AGE_S:
             if oldest_request_time != self._request_time:
                 self._request_time = oldest_request_time
@@ -112,6 +114,13 @@ class _Lateness:
                 self._late_s = min(self._late_s + added_s, self._max_late_s)
             self._counted_until = now
         return self._late_s
+
+    def get_deadline(self, now: float) -> float:
+        """A slow link gets few pings, so a timer must see each request once it is late."""
+        if self.is_link_fast is not False:
+            return math.inf
+        late_at = self._oldest_request_time + LATE_REQUEST_AGE_S + _DRAIN_POLL_INTERVAL_S
+        return late_at if now < late_at < math.inf else now + LATE_REQUEST_AGE_S
 
 
 class GatewayPolicy:
@@ -243,7 +252,8 @@ class GatewayPolicy:
         if self.phase is not Phase.CONNECTED:
             return math.inf
         due_at = min(self._due_times.values(), default=math.inf)
-        return due_at if due_at > now else now + _DOWNLOAD_POLL_INTERVAL_S
+        due_at = due_at if due_at > now else now + _DOWNLOAD_POLL_INTERVAL_S
+        return min(due_at, self._lateness.get_deadline(now))
 
     def _find_due_reason(self, now: float, is_downloading: bool) -> MoveReason | None:
         due_reasons = [reason for reason, due_at in self._due_times.items() if due_at <= now]

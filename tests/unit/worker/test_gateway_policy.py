@@ -50,6 +50,18 @@ def test_worker_at_its_first_gateway_needs_no_timer():
     assert Host().policy.get_deadline(0) == math.inf
 
 
+@pytest.mark.parametrize(("round_trip_s", "is_left"), [(0.9, False), (1.2, True)])
+def test_late_requests_count_although_no_ping_is_sent_beside_them(round_trip_s, is_left):
+    """After one pong, only the policy's deadlines call it. A request is sent every 3.7 s."""
+    host, actions = Host(), []
+    host.policy.handle_pong(round_trip_s)
+    while not actions and (now := host.policy.get_deadline(host.now)) < 600:
+        age_s = now % 3.7
+        host.now, host.oldest_request_time = now, now - age_s if age_s < round_trip_s else math.inf
+        actions = host.take_actions()
+    assert actions == [Action.DIAL] * is_left
+
+
 def test_silent_gateway_is_left_once_another_one_answers():
     host = Host()
     assert host.report_silence(SILENCE_S / 4) == []
