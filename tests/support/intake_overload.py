@@ -144,6 +144,7 @@ class Cell:
         self.workers, self.latencies_s, self.pending_count, self.trained_count = [], [], 0, 0
         # The next step then starts with `harness.settings`.
         self.restarts_learner = False
+        self.takes_checkpoints = True
         for index in range(round(offered_rate * lease_s / slot_count)):
             self.workers.append(Worker(self.gateways[index % gateway_count], slot_count))
         self.world.start_process(self._run_ticks())
@@ -192,7 +193,7 @@ class Cell:
                 yield 1000
                 harness.rescore_all()
             if step:
-                harness.publish()
+                harness.publish(has_checkpoint=self.takes_checkpoints)
             if self.restarts_learner:
                 harness.epoch, self.restarts_learner = harness.open_session().epoch, False
             count = 0

@@ -128,6 +128,21 @@ def test_outage_that_fills_the_disk_does_not_set_the_later_pace():
         assert len(cell.run_for(10).latencies_s) >= 1.8 * CAPACITY * 10
 
 
+def test_pace_after_an_outage_recovers_without_a_second_checkpoint():
+    retention = RetentionSettings(disk_limit_mb=120)
+    with run_cell(2 * CAPACITY, 2, 2, gateway_count=1, retention=retention) as cell:
+        cell.run_for(5)
+        cell.step_s = 200
+        cell.run_for(5)
+        cell.step_s = 2
+        version = cell.harness.state.version
+        while cell.harness.state.version < version + 2:
+            cell.run_for(1)
+        cell.takes_checkpoints = False
+        cell.run_for(6)
+        assert len(cell.run_for(10).latencies_s) >= 1.8 * CAPACITY * 10
+
+
 def test_pace_follows_a_raised_disk_limit_before_the_next_checkpoint():
     retention = RetentionSettings(disk_limit_mb=45)
     with run_cell(2 * CAPACITY, LEASE_S, STEP_S, gateway_count=1, retention=retention) as cell:

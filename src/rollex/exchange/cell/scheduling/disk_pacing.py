@@ -59,6 +59,7 @@ def update_disk_pace(state: CellState) -> None:
     free_count = count_free_bytes(state) / size
     if pace.checkpoint_version != state.checkpoint_version:
         _record_lifetime(state, free_count)
+        pace.period_step_count = max(0, state.version - pace.checkpoint_version)
         if not pace.leases_per_ms:
             pace.max_sample_id = float(state.last_sample_id)
         pace.leases_per_ms = _compute_rate(state) if pace.is_limited else 0.0
@@ -119,7 +120,11 @@ def _compute_rate(state: CellState) -> float:
     if space_count < min_count or not lifetimes_ms:
         return 0.0
     index = min(_LIFETIME_INDEX, len(lifetimes_ms) // 2)
-    return (1 - _FREE_SHARE) * space_count / sorted(lifetimes_ms)[index]
+    # A sample is consumed within `max_lag` steps, and released by the next checkpoint. A lifetime
+    # beyond that many steps of today's duration includes an outage.
+    max_step_count = state.settings.max_lag + 1 + state.scheduling.disk_pace.period_step_count
+    max_lifetime_ms = max_step_count * state.scheduling.step_duration_ms
+    return (1 - _FREE_SHARE) * space_count / min(sorted(lifetimes_ms)[index], max_lifetime_ms)
 
 
 def _estimate_lease_time_ms(state: CellState, later_count: float) -> float:

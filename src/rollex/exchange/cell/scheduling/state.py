@@ -209,6 +209,8 @@ class DiskPace(Struct):
     lease_times_ms: list[tuple[int, int]] = []
     # At each recent checkpoint, for how long the leases had lasted that then took space.
     lifetimes_ms: list[float] = []
+    # At the last checkpoint, the number of steps since the version of the one before.
+    period_step_count: int = 0
 
 
 class RecentValues(Struct, array_like=True):
