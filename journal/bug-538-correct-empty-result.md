@@ -6,8 +6,8 @@
 
 **Cause.** NumPy's comparisons raised for every empty result, even one whose size the tests had asserted.
 
-**Fix.** Tests that use `len`, other than in a `range`, or `.shape` or `.size`, get plain NumPy. No HumanEval+ row that compares with NumPy is among them.
+**Fix.** Only `allclose` and `assert_allclose` check sizes again. Tests that use `len`, other than in a `range`, or `.shape` or `.size`, get plain NumPy. No HumanEval+ row that compares with NumPy is among them.
 
-**Cost.** If such tests check the size of another value, an empty result passes their comparison, as in plain execution. A new row is still skipped if `return []` passes all of them.
+**Cost.** The rest of bug 493 stays open. If such tests check the size of another value, an empty result passes their comparison, as in plain execution. A new row is still skipped if `return []` passes all of them.
 
-**Tests.** The cases with `len` and `shape` of `test_an_empty_value_is_close_only_to_an_empty_one`.
+**Tests.** The cases with `len`, `shape` and `isclose` of `test_an_empty_value_is_close_only_to_an_empty_one`.

@@ -9,13 +9,9 @@ from typing import Any
 
 # Booleans, numbers, times and strings. The bytes of other types are pointers, or have fields.
 _PLAIN_KINDS = "biufcmMSU"
-# The functions of `numpy` and `numpy.testing` that broadcast two operands to compare them.
-_COMPARISONS = (
-    *("allclose", "isclose", "array_equiv", "assert_allclose", "assert_almost_equal"),
-    *("assert_array_almost_equal", "assert_array_equal", "assert_array_less", "assert_equal"),
-)
+_COMPARISONS = ("allclose", "assert_allclose")
 _SIZE_USE = r"(?<!range\()\blen\(|\.(?:shape|size)\b"
-_OPERAND_KEYWORDS = ("a", "b", "a1", "a2", "x", "y", "actual", "desired")
+_OPERAND_KEYWORDS = ("a", "b", "actual", "desired")
 # Each is compared at every message while it is recorded.
 _MAX_EMPTY_RESULT_COUNT = 8
 
@@ -77,7 +73,7 @@ def replace_array_items(array: Any, items: list[Any]) -> None:
 
 
 def patch_allclose(tests: str) -> Callable[[object], None] | None:
-    """Make NumPy's comparisons raise if an operand is the program's result, and only one is empty.
+    """Make `allclose` raise if an operand is the program's result, and only one is empty.
 
     NumPy broadcasts the other operand to size 0, and so accepts `[]` for any scalar. An empty value
     that the tests derive may be right, and so may any in tests that check sizes themselves.
@@ -102,31 +98,19 @@ def patch_allclose(tests: str) -> Callable[[object], None] | None:
     def is_result(value: object) -> bool:
         return any(value is result for result in (*latest_results, *empty_results))
 
-    def record_conversions(function: Any) -> Any:
-        @functools.wraps(function)
-        def convert_value(*arguments: Any, **keywords: Any) -> Any:
-            array = function(*arguments, **keywords)
-            if is_array(array) and not array.size and any(map(is_result, arguments[:1])):
-                empty_results.append(array)
-            return array
-
-        return convert_value
-
     def add_size_check(function: Any) -> Any:
         @functools.wraps(function)
         def compare_values(*arguments: Any, **keywords: Any) -> Any:
             keys = [key for key in _OPERAND_KEYWORDS if key in keywords]
             values = [*arguments[:2], *(keywords[key] for key in keys)]
-            # Without an array, `assert_equal` compares containers of any shape, item by item.
-            can_broadcast = function.__name__ != "assert_equal" or any(map(is_array, values))
-            if not (can_broadcast and any(map(is_result, values))):
+            if not any(map(is_result, values)):
                 return function(*arguments, **keywords)
             # A proxy is converted once, since it could have another size the second time.
             operands = [x if numpy.isscalar(x) else numpy.asanyarray(x) for x in values]
             count = len(operands) - len(keys)
             keywords.update(zip(keys, operands[count:], strict=True))
             outcome = function(*operands[:count], *arguments[2:], **keywords)
-            if outcome is not False and len({numpy.size(each) == 0 for each in operands}) > 1:
+            if len({numpy.size(each) == 0 for each in operands}) > 1:
                 raise AssertionError(f"exactly one operand of {function.__name__} is empty")
             return outcome
 
@@ -135,6 +119,4 @@ def patch_allclose(tests: str) -> Callable[[object], None] | None:
     for name in names:
         module = numpy.testing if name.startswith("assert_") else numpy
         setattr(module, name, add_size_check(getattr(module, name)))
-    for name in ("array", "asarray"):
-        setattr(numpy, name, record_conversions(getattr(numpy, name)))
     return record_result
