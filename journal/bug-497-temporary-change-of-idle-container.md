@@ -10,7 +10,7 @@
 
 Repeating every pass without dormancy, within a time budget, would only have delayed dormancy by that budget.
 
-**Cost.** One more sandbox run for such a pass. None of 706 programs for HumanEval+ and MBPP+ needed it, and all keep their scores.
+**Cost.** One more sandbox run for such a pass. None of 705 programs for HumanEval+ and MBPP+ needed it, and all keep their scores.
 
 **Not covered.** The pass stands if the repeat runs out of time or memory, or if the program has rebound a name that the tests use. A correct program can fail in one process for those reasons.
 
