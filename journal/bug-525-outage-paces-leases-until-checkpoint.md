@@ -8,6 +8,6 @@
 
 **Fix.** The pace counts a lifetime only up to `max_lag` + 1 steps and those of the last checkpoint period, at the current step duration. No sample lives longer while the learner runs. The bound follows the steps, so it needs no checkpoint.
 
-**Test.** `test_pace_after_an_outage_recovers_without_a_second_checkpoint`.
+**Test.** `test_pace_after_an_outage_recovers_without_a_second_checkpoint`. The original case, on real processes, has its full rate 20 s after the first version, and then takes 0.99 of the offer.
 
 **Cost.** None measured. If a backup holds space for longer than the bound, the pace is too high, and the disk limit itself refuses leases.
