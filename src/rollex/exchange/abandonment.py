@@ -59,7 +59,7 @@ def _release_machines(state: State, index: int, remote: RemoteCell) -> None:
         root.move_suspensions.pop(name, None)
     accounts = root.cell_indexes_by_account
     root.cell_indexes_by_account = {name: i for name, i in accounts.items() if i != index}
-    banned_keys = {*remote.ban_keys, *(ban.public_key for ban in remote.forwarded_bans)}
+    banned_keys = {*remote.ban_keys, *filter(None, (b.public_key for b in remote.forwarded_bans))}
     active_keys, banned_workers, readmitted_names = set(remote.list_active_ban_keys()), [], []
     for key in [key for key, owner in root.cell_indexes_by_key.items() if owner == index]:
         del root.cell_indexes_by_key[key]

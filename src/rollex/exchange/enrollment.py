@@ -38,7 +38,7 @@ def attach_session(state: State, operation: AttachSession) -> Welcome | Refusal:
         if (cell_index := _choose_cell(state, invite.account)) != HOST_CELL_INDEX:
             _enroll_in_remote_cell(state, operation, invite, cell_index)
             if had_ban:
-                ban = ForwardedBan(key, BanCause.OPERATOR, ABANDONED_BAN_DETAIL)
+                ban = ForwardedBan(key, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, state.cell.time_ms)
                 root.remote_cells[cell_index].forwarded_bans.append(ban)
         elif had_ban:
             worker = _enroll_in_host_cell(state, operation)

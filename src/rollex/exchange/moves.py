@@ -96,7 +96,7 @@ def forward_ban(state: State, ban: Ban) -> None:
     """A machine's only active ban is in its own cell. The record here stays as evidence."""
     if (index := state.root.cell_indexes_by_key.get(ban.public_key)) is not None:
         detail = f"see the ban of worker {ban.worker_id}"
-        forwarded = ForwardedBan(ban.public_key, ban.cause, detail)
+        forwarded = ForwardedBan(ban.public_key, ban.cause, detail, state.cell.time_ms)
         state.root.remote_cells[index].forwarded_bans.append(forwarded)
         bans.remove_ban(state.cell, RemoveBan(ban.worker_id))
         ban.detail = f"in force in cell {index}, where the machine has moved: {ban.detail}"

@@ -200,5 +200,6 @@ def _carry_remote_cell(remote: RemoteCell, unconfirmed_ids: list[BatchId]) -> No
         worker_count=remote.report.worker_count,
         ban_count=remote.report.ban_count,
         forwarded_ban_count=remote.report.forwarded_ban_count,
+        forwarded_ban_digest=remote.report.forwarded_ban_digest,
         top_token_counts=remote.report.top_token_counts,
     )

@@ -169,9 +169,9 @@ def _forward_bans(
     banned_names = {name for name, each in state.cell.accounts.items() if each.is_banned}
     banned_names -= {name for name, each in cell.accounts.items() if each.is_banned}
     for ban in pending_bans:
-        if ban.public_key not in accounts_by_key:
+        if ban.public_key and ban.public_key not in accounts_by_key:
             state.root.bans_by_returning_key[ban.public_key] = True
-    cell.forwarded_ban_count = 0
+    cell.forwarded_ban_count, cell.forwarded_ban_digest = 0, b""
     remote.forwarded_bans = [ban for ban in pending_bans if ban.public_key in accounts_by_key]
     remote.forwarded_bans += (
         ForwardedBan(key, BanCause.OPERATOR, OVERTAKEN_ENROLLMENT_DETAIL)

@@ -3,9 +3,10 @@
 from collections.abc import Iterable
 from itertools import chain
 
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType, msgpack
 
 from rollex.protocol.batches import BatchId
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.records import BanCause, Run, Trust
@@ -115,11 +116,20 @@ class Enrollment(Struct, array_like=True):
 
 
 class ForwardedBan(Struct, array_like=True):
-    """A ban in cell 0 of a worker that has since moved."""
+    """A ban in cell 0 of a worker that has since moved.
+
+    One without a `public_key` stands for a ban that the cell has and that the root has lost.
+    """
 
     public_key: bytes
     cause: BanCause
     detail: str
+    # Cell 0's ledger time, which distinguishes two bans with the same other fields.
+    time_ms: int = 0
+
+    def extend_digest(self, digest: bytes) -> bytes:
+        """Return the digest of a sequence of this ban after the bans that have `digest`."""
+        return compute_digest(msgpack.encode((digest, self)))
 
 
 # A cell's epoch, version and last sample ID. In this order, they only grow.
@@ -213,6 +223,12 @@ class CellReport(Struct):
     # For each index of `ban_keys`, the worker's account.
     ban_accounts: dict[int, str] = {}
     ban_removals: BanRemovals | None = None
+    # A root that has lost entries assigns their numbers again, so a count alone confirms nothing.
+    # These are the digest of the first `forwarded_ban_count` forwarded bans, the keys of the
+    # workers from `CellUpdate.worker_count` on, and the highest `CellUpdate.backup_count`.
+    forwarded_ban_digest: bytes = b""
+    worker_keys: list[bytes] = []
+    backup_count: int = 0
 
 
 def get_worker_cell_index(worker_id: int) -> int:

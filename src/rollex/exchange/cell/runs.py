@@ -91,6 +91,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         reported_ban_count=cell.reported_ban_count,
         reported_removal_count=cell.reported_removal_count,
         forwarded_ban_count=cell.forwarded_ban_count,
+        forwarded_ban_digest=cell.forwarded_ban_digest,
         unbanned_worker_ids=cell.unbanned_worker_ids,
         enrollment_debts=cell.enrollment_debts,
         verification=VerificationState(

@@ -1,5 +1,7 @@
 """How a cell in a log of its own applies the root's updates, which may be late or repeated."""
 
+from itertools import islice
+
 from msgspec.structs import replace
 
 from rollex.exchange.cell.accounts import enroll_worker
@@ -45,9 +47,12 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
             _apply_enrollment(state, enrollment)
     for index, ban in update.forwarded_bans.items():
         worker_id = state.worker_ids_by_key.get(ban.public_key)
-        if index == state.forwarded_ban_count and worker_id is not None:
-            ban_worker(state, state.workers[worker_id], ban.cause, ban.detail, None, None)
+        if index == state.forwarded_ban_count and (worker_id is not None or not ban.public_key):
+            if worker_id is not None:
+                ban_worker(state, state.workers[worker_id], ban.cause, ban.detail, None, None)
             state.forwarded_ban_count += 1
+            state.forwarded_ban_digest = ban.extend_digest(state.forwarded_ban_digest)
+    new_workers = islice(reversed(state.workers.values()), len(state.workers) - update.worker_count)
     ban_indexes = range(update.ban_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
     key_indexes = range(update.ban_key_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
     state.reported_removal_count = max(state.reported_removal_count, update.ban_removal_count)
@@ -74,6 +79,9 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         ],
         ban_accounts={index: state.bans[index].account for index in key_indexes},
         ban_removals=_find_removals(state, update.ban_removal_count) if has_all_keys else None,
+        forwarded_ban_digest=state.forwarded_ban_digest,
+        worker_keys=[worker.public_key for worker in new_workers],
+        backup_count=state.backup_count,
     )
 
 

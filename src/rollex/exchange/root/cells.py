@@ -5,10 +5,17 @@ from msgspec.structs import replace
 from rollex.exchange.root.batches import confirm_batches
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.protocol.batches import KEY_PREFIX_BYTES, BatchId
-from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, RECENT_SUSPENSION_MS, CellReport
+from rollex.protocol.cells import (
+    LOST_VERSIONS_PROBLEM,
+    RECENT_SUSPENSION_MS,
+    CellReport,
+    Enrollment,
+    ForwardedBan,
+)
 from rollex.protocol.commands import CommitBatch, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.records import BanCause
 from rollex.protocol.samples import Sample
 
 
@@ -34,7 +41,8 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
     cell = state.remote_cells.setdefault(index, RemoteCell(CellReport(index)))
     known = cell.report
     confirm_batches(state, index, report.batch_ids)
-    del cell.enrollments[: max(0, report.worker_count - known.worker_count)]
+    _confirm_enrollments(cell, report)
+    state.backup_count = max(state.backup_count, report.backup_count)
     cell.report = replace(
         max(report, known, key=lambda each: (each.epoch, each.version)),
         worker_count=max(report.worker_count, known.worker_count),
@@ -45,9 +53,11 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         account_ban_indexes=[],
         ban_accounts={},
         ban_removals=None,
+        worker_keys=[],
         suspected_batch_ids=[],
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
+    _confirm_forwarded_bans(cell, known)
     while len(cell.ban_keys) in report.ban_keys:
         cell.ban_keys.append(report.ban_keys[len(cell.ban_keys)])
     cell.account_ban_indexes |= dict.fromkeys(report.account_ban_indexes)
@@ -66,6 +76,37 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
     cell.ended_batch_ids = []
     cell.gateway_urls, cell.reported_at_ms = command.gateway_urls, time_ms
     return {key: sample for key, sample in report.evidence.items() if key >= known.ban_count}
+
+
+def _confirm_enrollments(cell: RemoteCell, report: CellReport) -> None:
+    """Drop those that the cell has. One whose ID it has for another key gets the next free ID."""
+    added_count = report.worker_count - cell.report.worker_count
+    if added_count <= 0 or not cell.enrollments:
+        return
+    keys, added = set(report.worker_keys), cell.enrollments[:added_count]
+    if len(added) == added_count and all(each.public_key in keys for each in added):
+        del cell.enrollments[:added_count]
+        return
+    first_id = cell.enrollments[0].worker_id + added_count
+    remaining = [each for each in cell.enrollments if each.public_key not in keys]
+    cell.enrollments = [_renumber_enrollment(e, i) for i, e in enumerate(remaining, first_id)]
+
+
+def _renumber_enrollment(enrollment: Enrollment, worker_id: int) -> Enrollment:
+    """The name that an open invite creates ends with the worker's ID."""
+    if (account := enrollment.account) == f"{enrollment.name}#{enrollment.worker_id}":
+        account = f"{enrollment.name}#{worker_id}"
+    return replace(enrollment, worker_id=worker_id, account=account)
+
+
+def _confirm_forwarded_bans(cell: RemoteCell, known: CellReport) -> None:
+    """If the cell counts other bans than the root's after `known`, move the root's behind them."""
+    bans, count = cell.forwarded_bans, cell.report.forwarded_ban_count
+    start, digest = min(known.forwarded_ban_count, len(bans)), known.forwarded_ban_digest
+    for ban in bans[start:count]:
+        digest = ban.extend_digest(digest)
+    if count > len(bans) or (count > start and digest != cell.report.forwarded_ban_digest):
+        bans[start:start] = [ForwardedBan(b"", BanCause.OPERATOR, "")] * (count - start)
 
 
 def check_forwarded_bans(state: RootState, command: CommitBatch) -> None:
