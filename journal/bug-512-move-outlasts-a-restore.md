@@ -17,6 +17,9 @@ and gave cell 1 no new account, for the rest of that minute, on the word of a le
 **The checker** counted the minute in wall time. A lost quorum also stops ledger time, as documented, so C7 could be a false report there. The minute now grows by each stop that status reads show near a fault,
 and ends at a restore, which is stricter than before.
 
+An independent model tester then planted three violations that this rule excused: a stop before the report, slow reads, and a ledger time that stands still without a cause.
+The minute now ends at the earlier of two bounds: when status reads prove that it has passed in ledger time, and after 64 s without a fault that can stop cell 0's ledger. tests/history_check/test_report_expiry.py has the cases.
+
 **Cost.** None. A restored learner that cannot reach the cell reports it again.
 
 **Tests.** `test_restore_resumes_a_move_that_the_lost_learner_has_suspended` in tests/unit/exchange/test_survivors.py, and tests/history_check/check_restored_moves.py on the real programs.

@@ -47,11 +47,12 @@ FAULT_DIAGNOSIS = re.compile(
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
 # It also stays suspended this long after the learner has reported its destination as unreachable.
 UNREACHABLE_CELL_S = CELL_TIMEOUT_S + 60
-# A shorter stop of the ledger time between two status reads may be their latency.
-MIN_LEDGER_STOP_S = 1.0
 # The learner's report counts only during an injected fault, or this long after one.
 RECONNECTION_S = 15.0
 FAULTS_WITHOUT_LINK_LOSS = "verifier_fault", "restart_loop", "clock_jump", "worker_disk_full"
+FAULTS_WITHOUT_LEDGER_STOP = *FAULTS_WITHOUT_LINK_LOSS, "trainer_", "cell_"
+SERVER_NAME = re.compile(r"\b[a-z]+-\d+-\d+\b")
+ROOT_NODE_NAME = re.compile(r"\b(replica|store)-0-\d+\b")
 # A suspended move resumes within this time after its cause has ended.
 MOVE_RESUMPTION_S = 5.0
 MAX_SUSPENSION_COUNT = 3
@@ -388,19 +389,36 @@ class History:
     def find_report_expiry(self, start):
         """A `ReportUnreachableCell` lasts `UNREACHABLE_CELL_S` of ledger time, or until a restore.
 
-        A stop of the ledger time counts only if status reads show it, and a fault explains it.
+        It ends by the time that status reads prove, and also once that much time has passed without
+        a fault that can stop cell 0's ledger time.
         """
         end = start + UNREACHABLE_CELL_S
-        reads = [e for e in self.events["status"] if e["cell"] == 0 and "time_ms" in e]
-        for previous, read in pairwise(reads):
-            if start < read["time"] and previous["time"] < end:
-                ledger_s = (read["time_ms"] - previous["time_ms"]) / 1000
-                stopped_s = read["time"] - previous["time"] - ledger_s
-                if stopped_s > MIN_LEDGER_STOP_S and self.is_near_fault(
-                    read["time"], RECONNECTION_S, FAULTS_WITHOUT_LINK_LOSS
-                ):
-                    end += stopped_s
+        for stop_start, stop_end in self.list_possible_ledger_stops():
+            if start < stop_end and stop_start < end:
+                end += stop_end - max(start, stop_start)
+        end = min(end, max(start + UNREACHABLE_CELL_S, self.find_proven_expiry(start)))
         return min([end, *(e["time"] for e in self.events["restore"] if start < e["invoked_at"])])
+
+    def list_possible_ledger_stops(self):
+        """Omit each fault that names processes, but no ledger node of cell 0."""
+        intervals = []
+        for fault in self.events["fault"]:
+            text = " ".join([fault["description"], *fault.get("names", ())])
+            is_elsewhere = SERVER_NAME.search(text) and not ROOT_NODE_NAME.search(text)
+            if not (is_elsewhere or text.startswith(FAULTS_WITHOUT_LEDGER_STOP)):
+                intervals.append((fault["started_at"], fault["time"] + RECONNECTION_S))
+        return merge_intervals(intervals)
+
+    def find_proven_expiry(self, start):
+        """Ledger time is never faster than wall time, so each read bounds it in both directions."""
+        reads = [e for e in self.events["status"] if e["cell"] == 0 and "time_ms" in e]
+        if not (later := [e for e in reads if start <= e["invoked_at"]]):
+            return start
+        earlier = [e for e in reads if e["time"] <= start]
+        bounds_s = [e["time_ms"] / 1000 + start - e["invoked_at"] for e in earlier[-1:]]
+        expiry_s = min([later[0]["time_ms"] / 1000, *bounds_s]) + UNREACHABLE_CELL_S
+        excesses = ((e["time"], e["time_ms"] / 1000 - expiry_s) for e in later)
+        return min((t - excess_s for t, excess_s in excesses if excess_s >= 0), default=math.inf)
 
     def list_possible_suspensions(self, cell_index):
         """Return the intervals in which cells.md lets a move to `cell_index` be suspended."""

@@ -1,5 +1,6 @@
 """Explain a ban: who, why, on what evidence, and which samples and versions it concerns."""
 
+import asyncio
 import sys
 from collections import Counter
 from itertools import chain
@@ -35,6 +36,7 @@ from rollex.protocol.queries import (
     ListBans,
     ListRestartPoints,
     ListUndecidedChecks,
+    ListWorkers,
     WorkerSummary,
 )
 from rollex.protocol.records import (
@@ -45,6 +47,8 @@ from rollex.protocol.records import (
     is_account_ban,
 )
 from rollex.protocol.samples import SampleState
+
+_POLL_INTERVAL_S = 0.1
 
 
 class BanSummary(Struct):
@@ -217,7 +221,9 @@ async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
 
 async def lift_ban(clients: Clients, worker_id: int) -> Ban:
     """A machine that has moved is banned under its latest ID."""
-    worker_id = (await list_machine_records(clients, worker_id))[-1].worker_id
+    worker = (await list_machine_records(clients, worker_id))[-1]
+    if get_worker_cell_index(worker_id := worker.worker_id):
+        await _wait_for_forwarded_bans(clients, worker.public_key)
     cell = await find_worker_cell(clients, worker_id)
     ban = (await list_worker_bans(cell, worker_id))[-1]
     ban = await cell.ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
@@ -353,6 +359,20 @@ async def _wait_for_outcomes(cell: CellClients, worker: WorkerSummary, version: 
 
 async def _list_bans(cell: CellClients, worker_id: int) -> list[Ban]:
     return [ban for ban in await list_all(cell.ledger, ListBans) if ban.worker_id == worker_id]
+
+
+async def _wait_for_forwarded_bans(clients: Clients, public_key: bytes) -> None:
+    """Cell 0 shows a moved machine as banned until its cell has every ban from there."""
+    query = ListWorkers(public_key=public_key)
+    for _ in range(round(PROPAGATION_WAIT_S / _POLL_INTERVAL_S)):
+        records = await clients.ledger.query(query, timeout_s=ADMIN_TIMEOUT_S)
+        if not any(record.is_banned for record in records):
+            return
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    raise UnavailableError(
+        "the machine's cell has not confirmed a ban from cell 0, which would undo the removal; "
+        "repeat the command once that cell reaches cell 0"
+    )
 
 
 async def _wait_for_pending_bans(ledger: LedgerClient) -> None:

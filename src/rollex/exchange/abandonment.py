@@ -12,7 +12,7 @@ from rollex.protocol.cells import CellReport
 from rollex.protocol.commands import AbandonCells
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListCellBatches
-from rollex.protocol.records import ABANDONED_BAN_DETAIL, BanCause
+from rollex.protocol.records import BanCause, describe_lost_ban
 
 
 def list_cell_batches(state: RootState, query: ListCellBatches) -> list[CommittedBatch]:
@@ -61,16 +61,20 @@ def _release_machines(state: State, index: int, remote: RemoteCell) -> None:
     root.cell_indexes_by_account = {name: i for name, i in accounts.items() if i != index}
     banned_keys = {*remote.ban_keys, *filter(None, (b.public_key for b in remote.forwarded_bans))}
     active_keys, banned_workers, readmitted_names = set(remote.list_active_ban_keys()), [], []
+    own_ban_keys = set(remote.list_active_ban_keys(has_account_bans=False))
+    readmitted_keys, names_by_key = remote.find_readmitted_keys(), remote.map_ban_accounts()
     for key in [key for key, owner in root.cell_indexes_by_key.items() if owner == index]:
         del root.cell_indexes_by_key[key]
         if (worker_id := cell.worker_ids_by_key.get(key)) is None:
             root.bans_by_returning_key[key] = key in active_keys
+            if key in active_keys and key not in own_ban_keys and key in names_by_key:
+                root.banned_accounts_by_returning_key[key] = names_by_key[key]
             continue
         worker = cell.workers[worker_id]
         account = cell.accounts[worker.account]
         account.worker_ids.append(worker_id)
         cell.moved_worker_count -= 1
-        if key in active_keys or account.is_banned:
+        if key in active_keys or (account.is_banned and key not in readmitted_keys):
             banned_workers.append(worker)
         elif key in banned_keys:
             readmitted_names.append(account.name)
@@ -86,7 +90,8 @@ def _release_machines(state: State, index: int, remote: RemoteCell) -> None:
         distrust_account(cell, name)
     # Last, because a ban puts all of the account's machines on probation.
     for worker in banned_workers:
-        ban_worker(cell, worker, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, None, None)
+        detail = describe_lost_ban(is_of_account=worker.public_key not in own_ban_keys)
+        ban_worker(cell, worker, BanCause.OPERATOR, detail, None, None)
 
 
 def _drop_samples(root: RootState, command: AbandonCells) -> None:

@@ -20,7 +20,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Refusal, Welcome
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import Applicant, LocateAccount, ScreenApplicants
-from rollex.protocol.records import ABANDONED_BAN_DETAIL, BanCause, Invite
+from rollex.protocol.records import BanCause, Invite, describe_lost_ban
 
 _MOVING_DETAIL = "the account is moving to another cell"
 
@@ -35,15 +35,19 @@ def attach_session(state: State, operation: AttachSession) -> Welcome | Refusal:
     had_ban = root.bans_by_returning_key.get(key)
     if is_new_key and (root.remote_cells or had_ban):
         invite = _check_new_key(state, operation)
+        banned_name = root.banned_accounts_by_returning_key.pop(key, None)
+        detail = describe_lost_ban(
+            is_of_account=bool(banned_name) and banned_name == invite.account
+        )
         if (cell_index := _choose_cell(state, invite.account)) != HOST_CELL_INDEX:
             _enroll_in_remote_cell(state, operation, invite, cell_index)
             if had_ban:
-                ban = ForwardedBan(key, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, state.cell.time_ms)
+                ban = ForwardedBan(key, BanCause.OPERATOR, detail, state.cell.time_ms)
                 root.remote_cells[cell_index].forwarded_bans.append(ban)
         elif had_ban:
             worker = _enroll_in_host_cell(state, operation)
-            ban_worker(state.cell, worker, BanCause.OPERATOR, ABANDONED_BAN_DETAIL, None, None)
-            return Refusal(Reason.BANNED, ABANDONED_BAN_DETAIL)
+            ban_worker(state.cell, worker, BanCause.OPERATOR, detail, None, None)
+            return Refusal(Reason.BANNED, detail)
     return _find_redirection(state, key) or sessions.attach_session(
         state.cell, operation, partial(_enroll_in_host_cell, state, operation)
     )

@@ -314,7 +314,9 @@ def set_account_ban(state: State, command: SetAccountBan) -> Account:
     is_new = command.account not in state.cell.accounts
     if is_new and any(each.account == command.account for each in state.root.invites.values()):
         accounts.ensure_account(state.cell, command.account)
-    return bans.set_account_ban(state.cell, command)
+    account = bans.set_account_ban(state.cell, command)
+    cells.record_account_ban(state.root, command)
+    return account
 
 
 def get_status(state: State, query: GetStatus) -> Status:

@@ -146,6 +146,7 @@ def end_run(state: State, command: EndRun) -> None:
             moves=root.moves,
             abandoned_cell_indexes=root.abandoned_cell_indexes,
             bans_by_returning_key=root.bans_by_returning_key,
+            banned_accounts_by_returning_key=root.banned_accounts_by_returning_key,
             epoch=_find_highest_epoch(root) + 1,
             cell_count=root.cell_count,
             kept_checkpoints=root.kept_checkpoints,

@@ -12,7 +12,7 @@ from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.updates import get_reported_key, get_run_position
 from rollex.exchange.moves import transfer_account
-from rollex.exchange.root.state import RemoteCell
+from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.runs import end_run
 from rollex.exchange.state import State
 from rollex.exchange.uploads import unpin_blobs
@@ -22,11 +22,11 @@ from rollex.protocol.errors import RefusedError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import LOST_RECORDS_RUN_ID
 from rollex.protocol.records import (
-    ABANDONED_BAN_DETAIL,
-    ACCOUNT_BAN_PREFIX,
     OVERTAKEN_ENROLLMENT_DETAIL,
     BanCause,
     Checkpoint,
+    describe_lost_ban,
+    is_account_ban,
 )
 
 
@@ -80,6 +80,7 @@ def end_incomplete_run(
             distrust_account(state.cell, name)
         _adopt_members(state, remote.cell, index, distrusted_names)
         _forward_bans(state, remote.cell, index, pending_bans)
+        _record_lost_account_bans(state.root, known, pending_bans)
     return dropped
 
 
@@ -89,13 +90,22 @@ def mark_lost_records(state: State) -> None:
 
 
 def _list_lost_bans(known: RemoteCell, first_index: int) -> list[ForwardedBan]:
-    """An account's ban stays one, so that `ban remove --account` lifts it."""
     bans = []
     for index, key in enumerate(known.ban_keys[first_index:], first_index):
-        prefix = ACCOUNT_BAN_PREFIX if index in known.account_ban_indexes else ""
+        detail = describe_lost_ban(is_of_account=index in known.account_ban_indexes)
         if key:
-            bans.append(ForwardedBan(key, BanCause.OPERATOR, prefix + ABANDONED_BAN_DETAIL))
+            bans.append(ForwardedBan(key, BanCause.OPERATOR, detail))
     return bans
+
+
+def _record_lost_account_bans(root: RootState, known: RemoteCell, bans: list[ForwardedBan]) -> None:
+    own_ban_keys = {ban.public_key for ban in bans if not is_account_ban(ban.cause, ban.detail)}
+    account_ban_keys = {ban.public_key for ban in bans} - own_ban_keys
+    root.banned_accounts_by_returning_key |= {
+        key: name
+        for key, name in known.map_ban_accounts().items()
+        if key in account_ban_keys and root.bans_by_returning_key.get(key)
+    }
 
 
 def _end_root_run(state: State, missing_digests: Container[bytes]) -> list[Checkpoint]:
@@ -133,6 +143,9 @@ def _adopt_members(
     root.remote_cells[index] = RemoteCell(report, root.remote_cells[index].gateway_urls)
     root.remote_cells[index].ban_keys = [*map(get_reported_key, cell.bans)]
     root.remote_cells[index].ban_accounts = dict(enumerate(ban.account for ban in cell.bans))
+    root.remote_cells[index].account_ban_indexes = {
+        i: None for i, ban in enumerate(cell.bans) if is_account_ban(ban.cause, ban.detail)
+    }
     known_keys = [key for key, owner in root.cell_indexes_by_key.items() if owner == index]
     root.cell_indexes_by_key = {k: i for k, i in root.cell_indexes_by_key.items() if i != index}
     for worker in cell.workers.values():

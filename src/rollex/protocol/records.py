@@ -204,6 +204,11 @@ ABANDONED_BAN_DETAIL = "it had a ban in a cell that has lost its data"
 OVERTAKEN_ENROLLMENT_DETAIL = "its account is banned"
 
 
+def describe_lost_ban(*, is_of_account: bool) -> str:
+    """An account's ban stays one, so that `ban remove --account` lifts it."""
+    return (ACCOUNT_BAN_PREFIX if is_of_account else "") + ABANDONED_BAN_DETAIL
+
+
 def is_account_ban(cause: BanCause, detail: str) -> bool:
     return cause is BanCause.OPERATOR and (
         detail.startswith(ACCOUNT_BAN_PREFIX) or detail == OVERTAKEN_ENROLLMENT_DETAIL

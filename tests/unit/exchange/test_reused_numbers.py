@@ -101,9 +101,9 @@ def test_next_backup_gets_a_number_that_no_cell_has_seen():
     cells = TwoCells()
     old_root = copy_exchange(cells.exchange)
     for backup_id in range(1, 4):
-        cells.apply(commands.RecordBackup(backup_id, kept_count=1))
+        cells.apply(commands.RecordBackup(backup_id, kept_count=1, is_complete=False))
     cells.reconcile_cell()
     cells.exchange = old_root
     cells.reconcile_cell()
-    cells.apply(commands.RecordBackup(4, kept_count=1))
+    cells.apply(commands.RecordBackup(4, kept_count=1, is_complete=False))
     assert cells.root.backup_count > cells.remote.state.cell.backup_count == 3

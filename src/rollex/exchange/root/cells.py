@@ -12,7 +12,7 @@ from rollex.protocol.cells import (
     Enrollment,
     ForwardedBan,
 )
-from rollex.protocol.commands import CommitBatch, ReportCell
+from rollex.protocol.commands import CommitBatch, ReportCell, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.records import BanCause
@@ -107,6 +107,19 @@ def _confirm_forwarded_bans(cell: RemoteCell, known: CellReport) -> None:
         digest = ban.extend_digest(digest)
     if count > len(bans) or (count > start and digest != cell.report.forwarded_ban_digest):
         bans[start:start] = [ForwardedBan(b"", BanCause.OPERATOR, "")] * (count - start)
+
+
+def record_account_ban(state: RootState, command: SetAccountBan) -> None:
+    """A lift also ends the account's bans of the machines that a cell has lost."""
+    name, names_by_key = command.account, state.banned_accounts_by_returning_key
+    for cell in state.remote_cells.values():
+        cell.account_ban_starts.pop(name, None)
+        if command.is_banned:
+            cell.account_ban_starts[name] = len(cell.ban_keys)
+    if not command.is_banned:
+        for key in [key for key, each in names_by_key.items() if each == name]:
+            del names_by_key[key]
+            state.bans_by_returning_key[key] = False
 
 
 def check_forwarded_bans(state: RootState, command: CommitBatch) -> None:

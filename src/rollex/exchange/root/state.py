@@ -21,6 +21,7 @@ from rollex.protocol.records import (
     LearnerError,
     RestartPoint,
     Run,
+    is_account_ban,
 )
 from rollex.protocol.releases import ReleaseNotice
 from rollex.protocol.rewards import SetRewards
@@ -76,11 +77,31 @@ class RemoteCell(Struct):
     ban_removal_count: int = 0
     removed_ban_indexes: dict[int, None] = {}
     keyed_forwarded_ban_count: int = 0
+    # By banned account, the length of `ban_keys` at its latest `SetAccountBan` in cell 0.
+    account_ban_starts: dict[str, int] = {}
 
-    def list_active_ban_keys(self) -> list[bytes]:
+    def list_active_ban_keys(self, *, has_account_bans: bool = True) -> list[bytes]:
         """Return the keys of the bans whose removal the cell has not reported."""
-        keys = [key for i, key in enumerate(self.ban_keys) if i not in self.removed_ban_indexes]
-        return keys + [b.public_key for b in self.forwarded_bans[self.keyed_forwarded_ban_count :]]
+        omitted = self.removed_ban_indexes | ({} if has_account_bans else self.account_ban_indexes)
+        return [key for i, key in enumerate(self.ban_keys) if i not in omitted] + [
+            ban.public_key
+            for ban in self.forwarded_bans[self.keyed_forwarded_ban_count :]
+            if has_account_bans or not is_account_ban(ban.cause, ban.detail)
+        ]
+
+    def map_ban_accounts(self) -> dict[bytes, str]:
+        return {
+            key: name for i, key in enumerate(self.ban_keys) if (name := self.ban_accounts.get(i))
+        }
+
+    def find_readmitted_keys(self) -> set[bytes]:
+        """Return the keys that had a ban removed after the latest ban of their account."""
+        return {
+            key
+            for i, key in enumerate(self.ban_keys)
+            if i in self.removed_ban_indexes
+            and i >= self.account_ban_starts.get(self.ban_accounts.get(i, ""), i + 1)
+        }
 
     def get_next_worker_id(self, skipped_count: int) -> int:
         return self.report.cell_index * WORKER_IDS_PER_CELL + skipped_count + self.count_workers()
@@ -244,6 +265,8 @@ class RootState(Struct):
     weight_edit_epochs: dict[int, int] = {}
     # Whether a problem's weight was set twice before `first_recorded_step`.
     has_unrecorded_overwrites: bool = False
+    # Those of `bans_by_returning_key` whose only ban is that of their account, with its name.
+    banned_accounts_by_returning_key: dict[bytes, str] = {}
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
