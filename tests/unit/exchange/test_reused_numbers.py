@@ -4,7 +4,9 @@ import pytest
 
 from rollex.protocol import commands
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
-from rollex.protocol.queries import GetCellUpdate, ListWorkers
+from rollex.protocol.queries import GetCellUpdate, ListCellsAhead, ListWorkers
+from rollex.protocol.task_changes import TaskChange
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
 from tests.unit.exchange.test_survivors import copy_exchange
 
@@ -107,3 +109,15 @@ def test_next_backup_gets_a_number_that_no_cell_has_seen():
     cells.reconcile_cell()
     cells.apply(commands.RecordBackup(4, kept_count=1, is_complete=False))
     assert cells.root.backup_count > cells.remote.state.cell.backup_count == 3
+
+
+@mark_known_issue("a cell ignores a task change that has the revision of a lost one (bug 524)")
+def test_task_change_arrives_or_the_run_stops_although_a_lost_change_had_its_revision():
+    cells = TwoCells()
+    old_root = copy_exchange(cells.exchange)
+    for max_tokens in (9, 7):
+        cells.apply(commands.ChangeTask(TaskChange(0, max_tokens=max_tokens), cells.epoch))
+        reconcile_fully(cells)
+        root_schedule, is_stopped = cells.root.task_schedule, cells.exchange.query(ListCellsAhead())
+        cells.exchange = old_root
+    assert is_stopped or cells.remote.state.cell.task_schedule == root_schedule
