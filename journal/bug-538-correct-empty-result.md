@@ -6,7 +6,7 @@
 
 **Cause.** NumPy's comparisons raised for every empty result, even one whose size the tests had asserted.
 
-**Fix.** Only `allclose` and `assert_allclose` check sizes again. Tests that use `len`, other than in a `range`, or `.shape` or `.size`, get plain NumPy. No HumanEval+ row that compares with NumPy is among them.
+**Fix.** Only `allclose` and `assert_allclose` check sizes again. Tests that use `len`, other than in a `range` or as a divisor or factor (a further tester's case), or `.shape` or `.size`, get plain NumPy. No HumanEval+ row that compares with NumPy is among them.
 
 **Cost.** The rest of bug 493 stays open. If such tests check the size of another value, an empty result passes their comparison, as in plain execution. A new row is still skipped if `return []` passes all of them.
 

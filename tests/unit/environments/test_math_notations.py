@@ -5,7 +5,6 @@ import re
 import pytest
 
 from rollex import Problem, Score
-from rollex.environments.interface import ScoreStatus
 from rollex.environments.math_problems import MathEnvironment
 from rollex.environments.problem_files import UnsolvableRowError
 from tests.support.known_issues import mark_known_issue
@@ -221,8 +220,6 @@ def test_a_character_that_some_python_lacks_convicts_nobody(answer, is_reproduci
         ("5", r"\boxed{5}", Score(1.0)),
         ("5", "#### 6", Score(0.0)),
         ("5", r"\boxed 5.5", Score(0.0, is_reproducible=False)),
-        ("5", r"\boxed{5} No, the answer is -5.", Score(0.0, ScoreStatus.UNPARSED, False)),
-        ("5", r"\boxed{5} No, the answer is \(4\).", Score(0.0, ScoreStatus.UNPARSED, False)),
         ("proof", r"\boxed{proof}", Score(0.0, is_reproducible=False)),
         ("(1)(4)", "#### (4)", Score(0.0, is_reproducible=False)),
     ],
@@ -363,6 +360,15 @@ def test_a_rejected_box_is_no_answer():
         ("Find the maximum and the minimum, respectively.", r"\boxed{f(2) = A, f(1) = B}"),
         ("Find $(x,y)$.", r"\boxed{(y, x) = (B, A)}"),
         ("Find $(x,y)$.", r"\boxed{(x, y) = (A, B)}"),
+        ("$(b, a)$ is on the line. Find $a$ and $b$, respectively.", r"\boxed{(a, b) = (A, B)}"),
+        (
+            "Find the new length and the width, respectively.",
+            r"The length is \boxed{A} and the width is \boxed{B}.",
+        ),
+        (
+            "Find the area and the length, respectively.",
+            r"The area is \boxed{A} and the length is \boxed{B} meters in length.",
+        ),
         ("Find $x$ and $y$, respectively.", r"\boxed{\left(y,x\right)=(B,A)}"),
         (
             "Find the length and the width, respectively.",
@@ -385,10 +391,16 @@ def test_a_labeled_box_may_have_a_thousands_separator():
     check_rewards(1, "1200, 800", [completion], "Find the mean and the median, respectively.")
 
 
-def test_a_signed_or_delimited_number_withdraws_only_another_answer():
-    completions = [rf"\boxed{{-3}} So the answer is {each}." for each in ("-3", r"\(-3\)")]
-    check_rewards(1, "-3", completions)
-    check_rewards(0, "3", [each.replace("{-3}", "{3}") for each in completions])
+@pytest.mark.parametrize(
+    ("reference", "completion"),
+    [
+        ("90", r"We get \(\boxed{90}\), so the answer is \(90^\circ\)."),
+        ("12", r"We get \boxed{12}, so the answer is \(3 \times 4 = 12\)."),
+        ("-1, 3", r"We get \boxed{-1,3}, so the answer is -1 or 3."),
+    ],
+)
+def test_a_restatement_withdraws_no_answer(reference, completion):
+    check_rewards(1, reference, [completion])
 
 
 def test_a_denied_box_is_no_answer():
@@ -417,6 +429,8 @@ def test_a_reference_that_rewards_the_wrong_answer_is_skipped(question, answer):
     [
         (0, "Add them.", "7", r"One might get $\boxed{7}$. I forgot to carry, so the sum is 8."),
         (0, "How many of 10 are not red, if 3 are?", "7", r"It is not $\boxed{7}$."),
+        (0, "Find x.", "3", r"\boxed{3} No, the answer is -3."),
+        (0, "Find x.", "3", r"\boxed{3} No, the answer is \(4\)."),
         (0, "Find x.", "3", r"\boxed{3} No, the answer is $\frac{1}{3}$."),
         (
             0,

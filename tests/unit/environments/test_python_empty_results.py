@@ -37,6 +37,7 @@ def environment():
         ("r = candidate(0); assert len(r) == 0 and np.allclose(r, 0.5)", "[]", "[0.5]"),
         ("r = candidate(0); assert np.allclose(r, 0) and np.shape(r) == (0,)", "[]", "0"),
         ("for i in range(len('a')): assert np.allclose(candidate(3), 1.5)", "x / 2", "[]"),
+        ("assert np.allclose(candidate(3), 3 / len('ab'))", "x / 2", "[]"),
         ("assert candidate(1) and np.isclose(candidate(0), 0.5).all()", "[0.5] * x", "[1]"),
         ("assert np.allclose(b=candidate(3), a=1.5)", "x / 2", "[]"),
         ("a, b = candidate(3), candidate(0); assert np.allclose(a, 1.5)", "x / 2", "x and []"),

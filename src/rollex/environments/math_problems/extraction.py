@@ -38,7 +38,7 @@ _LINE = re.compile(
     rf"(?m)(?:(?<!#)(?P<hashes>####)(?!#)|(?:^|(?<=[.!>] )|(?<=>))(?!#### ){LABEL})(?P<content>.*)"
 )
 _SECTION_NUMBER = re.compile(r"\d(?:\.\d)?[.):]|\d+(?:\.\d+)*[.):]? [A-Z][a-z].*")
-_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)(?:[ :$*]|\\[($])+(-?\d.{0,99})")
+_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)[ :$*]+(\d.{0,99})")
 _GROUP = re.compile(r"\([^()]*\)|\[[^][]*\]|\{[^{}]*\}")
 _DENIAL = re.compile(r"\b(?:no|not|or)\b")
 _MAX_ASSIGNMENT_LENGTH = 40
@@ -101,11 +101,7 @@ def extract_answer(
 
 
 def has_irregular_box(text: str) -> bool:
-    """Whether a box has no braces, or is denied, rejected or withdrawn as 0.7.0 does not see."""
-    if any(
-        re.search(r"[-\\]", text[m.start() : m.start(1) + 1]) for m in _STATED_NUMBER.finditer(text)
-    ):
-        return True
+    """Whether a box has no braces, or is denied or rejected. 0.7.0 reads those differently."""
     if any(match["digits"] or _is_denied(match) for match in BOX.finditer(text)):
         return True
     return any(_REJECTION.match(text, box.end) for box in _list_boxes(text, True, True))
@@ -203,12 +199,12 @@ def _join_labeled_boxes(text: str, boxes: list[_Mark], labels: Sequence[str]) ->
     """Return the last boxes in the order of `labels` if the text beside each has one of them."""
     contents: dict[str, str] = {}
     ends = [0, *(box.end for box in boxes)]
-    # If a label directly follows the last box, each belongs to the box before it.
+    # If a label directly follows every box, each belongs to the box before it.
     for box in boxes[-len(labels) :] if labels else ():
         if (after := _NEXT_WORD.match(text, box.end)) and after[1].lower() in labels:
             contents[after[1].lower()] = box.content
-            if box is boxes[-1]:
-                return ", ".join(map(contents.pop, labels)) if len(contents) == len(labels) else ""
+            if len(contents) == len(labels):
+                return ", ".join(map(contents.pop, labels))
     contents.clear()
     for previous_end, box in list(zip(ends, boxes, strict=False))[-len(labels) :] if labels else ():
         start = max(previous_end, box.start - MAX_ANSWER_LENGTH)

@@ -50,8 +50,9 @@ _COMPARATIVE = re.compile(
     r"(?i)\b(?:(?:larg|small|great|less|bigg|high|low)e(?:r|st)|least|m(?:ax|in)(?:im\w+)?)\b"
 )
 _NAME_TUPLE = re.compile(r"\( ?([a-zA-Z](?: ?, ?[a-zA-Z])+) ?\)")
+_ITEM_LABEL = re.compile(r"(?<![\\\w])[a-z]{4,}\b")
 # Of three letters, only a few nouns and adjectives are labels. Most such words are function words.
-_ITEM_LABEL = re.compile(r"(?<![\\\w])(?:[a-z]{4,}|sum|age|gcd|lcm|max|min|old|new)\b")
+_SHORT_ITEM_LABEL = re.compile(r"(?<![\\\w])(?:sum|age|gcd|lcm|max|min|old|new)\b")
 _VALUE_DIRECTION = re.compile(
     r"""(?ix) \b(?: (?P<increasing> (?:increas|ascend)ing\ order | (?:least|smallest|lowest)\ to )
     | (?:decreas|descend)ing\ order | (?:greatest|largest|highest)\ to )"""
@@ -164,11 +165,13 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
 
 
 def find_tuple_order(names: list[str], prompt: str) -> list[str] | None:
-    """Return `names` in the order of the prompt's tuples of them, if those all agree."""
-    tuples = {tuple(re.split(" ?, ?", each)) for each in _NAME_TUPLE.findall(prompt)}
-    orders = [list(each) for each in tuples if sorted(each) == sorted(set(names)) == sorted(names)]
-    if not orders and len(set(names)) == len(names) and is_order_requested(prompt):
+    """Return `names` in the requested order, or else in that of all the prompt's tuples of them."""
+    if len(set(names)) < len(names):
+        return None
+    if is_order_requested(prompt):
         return sort_names(names, prompt)
+    tuples = {tuple(re.split(" ?, ?", each)) for each in _NAME_TUPLE.findall(prompt)}
+    orders = [list(each) for each in tuples if sorted(each) == sorted(names)]
     return orders[0] if len(orders) == 1 else None
 
 
@@ -186,7 +189,7 @@ def list_item_labels(prompt: str) -> list[str]:
     """Return a distinct word for each item of "Find the length and the width, respectively"."""
     request, separator, _ = (_find_order_request(prompt) or "").lower().rpartition(", respectively")
     items = re.split(r",? and |, ", _REQUEST_VERB.sub("", request)) if separator else []
-    words = [_ITEM_LABEL.findall(item) for item in items]
+    words = [_ITEM_LABEL.findall(item) + _SHORT_ITEM_LABEL.findall(item) for item in items]
     labels = [
         next((word for word in own if sum(word in each for each in words) == 1), "")
         for own in words

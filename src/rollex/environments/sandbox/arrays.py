@@ -10,7 +10,8 @@ from typing import Any
 # Booleans, numbers, times and strings. The bytes of other types are pointers, or have fields.
 _PLAIN_KINDS = "biufcmMSU"
 _COMPARISONS = ("allclose", "assert_allclose")
-_SIZE_USE = r"(?<!range\()\blen\(|\.(?:shape|size)\b"
+# A length in a range, a product or a quotient checks no size.
+_SIZE_USE = r"(?<!range\()(?<![/*])(?<![/*] )\blen\(|\.(?:shape|size)\b"
 _OPERAND_KEYWORDS = ("a", "b", "actual", "desired")
 # Each is compared at every message while it is recorded.
 _MAX_EMPTY_RESULT_COUNT = 8
