@@ -163,7 +163,10 @@ class WeightFollower:
         while (manifest := self._manifest) is not None:
             self.store.discard_conflicts(manifest)
             weights = self.store.get_newest(manifest.version)
-            if weights is not None and weights.version >= manifest.min_version:
+            # Tokens on the awaited version stay valid context after it has become stale.
+            is_awaited = weights is not None and weights.version == self.awaited_version
+            min_version = manifest.min_context_version if is_awaited else manifest.min_version
+            if weights is not None and weights.version >= min_version:
                 self._schedule_announcement(manifest, weights)
             # `follow_manifest` is called again when the pause ends.
             if self.network.is_paused:
