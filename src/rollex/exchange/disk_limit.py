@@ -22,7 +22,7 @@ from rollex.exchange.root.learner import check_epoch
 from rollex.exchange.root.state import PinnedArtifact, RootState
 from rollex.exchange.state import HOST_CELL_INDEX, State
 from rollex.exchange.uploads import FileUse, end_upload_stagings, list_uploaded_blobs
-from rollex.protocol.cells import CellReport
+from rollex.protocol.cells import CellReport, get_oldest_kept_version
 from rollex.protocol.commands import CreateRun, OpenSession, Publication, ReserveSpace
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
@@ -93,10 +93,14 @@ def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
     root = state.root
     if root.settings.retention.disk_limit_mb is None:
         return False
-    files = measure_file_use(
-        _preview_publication(root, Publication(root.version + 1, b"", [], None, [], {}))
-    )
+    preview = _preview_publication(root, Publication(root.version + 1, b"", [], None, [], {}))
+    files = measure_file_use(preview)
     added_bytes = _count_added_bytes(state, files) + get_reservation(root).delta_bytes
+    # A base that is committed before the publication can take this route out of the window.
+    oldest_version = get_oldest_kept_version(preview.min_context_version)
+    is_before_window = root.checkpoint is not None and root.checkpoint.version < oldest_version
+    if is_before_window and disk_space.estimate_spare_bytes(state.cell) <= added_bytes:
+        return True
     return disk_space.is_checkpoint_due(state.cell, files.route_bytes, added_bytes) or any(
         report.is_checkpoint_due for report in _list_reports(root)
     )

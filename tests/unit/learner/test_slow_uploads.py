@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from rollex.learner.bases import BasePublisher
+from rollex.learner.batches import TrainerState
 from rollex.protocol.commands import AddMergedDelta, AddSnapshot, PublishVersion
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.settings import RetentionSettings
@@ -97,4 +98,24 @@ async def test_training_continues_after_the_uploads_were_lost_until_the_limit_wa
     await run.start_learner()
     await run.publish_versions(40)
     await run.learner.close()
+    assert await Machine(run, tmp_path).catch_up()
+
+
+@pytest.mark.parametrize("snapshot_count", [2.3, 2.9])
+async def test_a_checkpoint_is_due_before_the_recovery_from_lost_uploads(tmp_path, snapshot_count):
+    retention = RetentionSettings(disk_limit_mb=snapshot_count * MODEL_BYTES / 0.8 / 1e6)
+    run = await SparseRun(retention=retention).start_learner()
+    publish_version, due_versions = run.learner.publish_version, []
+
+    async def publish_with_due_checkpoint(state):
+        is_due = await run.learner.is_checkpoint_due()
+        due_versions.extend([run.learner.step + 1] * is_due)
+        await publish_version(state if is_due else TrainerState(state.weights, None))
+
+    run.learner.publish_version = publish_with_due_checkpoint
+    with mock.patch.object(BasePublisher, "follow_version"):
+        await run.publish_versions(200)
+    await run.learner.close()
+    assert 0 not in run.list_bases()
+    assert 0 < len(due_versions) < 50
     assert await Machine(run, tmp_path).catch_up()
