@@ -5,7 +5,7 @@
 | Case | Cause | Fix |
 |---|---|---|
 | After "the maximum and the minimum, respectively", `f(2) = 8, f(1) = 3` scored 0, and the swapped values 1. 0.7.0 was right | [Bug 463](bug-463-regressions-of-wording-rules.md)'s list of comparatives was short | It has the other words for extremes |
-| After "Find (x, y)", `(y, x) = (1, 2)` matched `(1, 2)` | The names were dropped unread | Tuples are reordered to the prompt's names |
+| After "Find (x, y)", `(y, x) = (1, 2)` matched `(1, 2)` | The names were dropped unread | Tuples are reordered to the names in the request |
 | "8 meters in width and 3 meters in length" was read in the written order | Only a unit of two letters was skipped | Any word before "in" or "for" is |
 | "The sum is 8 and the product is 3" scored 0 | A label needed four letters | Common words of three count, if the item has no longer one |
 | A labelled box with `1{,}200` scored 0 | Any comma made it a list | Only one outside brackets does |

@@ -360,6 +360,7 @@ def test_a_rejected_box_is_no_answer():
         ("Find the maximum and the minimum, respectively.", r"\boxed{f(2) = A, f(1) = B}"),
         ("Find $(x,y)$.", r"\boxed{(y, x) = (B, A)}"),
         ("Find $(x,y)$.", r"\boxed{(x, y) = (A, B)}"),
+        ("$(b, a)$ is on the line. Find the pair of $a$ and $b$.", r"\boxed{(a, b) = (A, B)}"),
         ("$(b, a)$ is on the line. Find $a$ and $b$, respectively.", r"\boxed{(a, b) = (A, B)}"),
         (
             "Find the new length and the width, respectively.",

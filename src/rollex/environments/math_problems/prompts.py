@@ -165,12 +165,13 @@ def sort_names(names: list[str], prompt: str) -> list[str] | None:
 
 
 def find_tuple_order(names: list[str], prompt: str) -> list[str] | None:
-    """Return `names` in the requested order, or else in that of all the prompt's tuples of them."""
+    """Return `names` in the requested order, or else in that of every requested tuple of them."""
     if len(set(names)) < len(names):
         return None
     if is_order_requested(prompt):
         return sort_names(names, prompt)
-    tuples = {tuple(re.split(" ?, ?", each)) for each in _NAME_TUPLE.findall(prompt)}
+    requests = " ".join(_REQUEST_CLAUSE.findall(prompt))
+    tuples = {tuple(re.split(" ?, ?", each)) for each in _NAME_TUPLE.findall(requests)}
     orders = [list(each) for each in tuples if sorted(each) == sorted(names)]
     return orders[0] if len(orders) == 1 else None
 
