@@ -35,15 +35,15 @@ def find_shared_question(
     """
     questions, others = sorted((questions, others), key=len)
     questions_by_form = dict(_iterate_forms(questions))
-    matches = {
-        other: questions_by_form[form]
-        for form, other in _iterate_forms(others)
-        if form in questions_by_form
-    }
+    forms = [each for each in _iterate_forms(others) if each[0] in questions_by_form]
+    matches = {other: questions_by_form[form] for form, other in forms}
+    worded = {other for form, other in forms if not is_operand(form)}
     pairs = [pair for pair in matches.items() if pair[0].answer_digest == pair[1].answer_digest]
     if len(pairs) < _MIN_EQUAL_ANSWER_SHARE * len(matches):
         return None
-    has_many_answers = len({question.answer_digest for _, question in pairs}) >= _MIN_ANSWER_COUNT
+    # Bare operands may have equal answers under two different tasks.
+    answers = {other.answer_digest for other, _ in pairs if other in worded}
+    has_many_answers = len(answers) >= _MIN_ANSWER_COUNT
     for other, question in pairs:
         shorter, longer = sorted((question.text, other.text), key=len)
         if has_many_answers or (shorter in longer and not is_operand(shorter)):
