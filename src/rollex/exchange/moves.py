@@ -102,6 +102,26 @@ def forward_ban(state: State, ban: Ban) -> None:
         ban.detail = f"in force in cell {index}, where the machine has moved: {ban.detail}"
 
 
+def repeat_lost_moves(state: State, cell_index: int, keys: list[bytes]) -> None:
+    """Move each account of which cell `cell_index` has reported a machine that is still here.
+
+    Cell 0 has then resumed from disks that lack the move, and would not forward its bans.
+    """
+    cell, root, arrived_keys = state.cell, state.root, set(keys)
+    for key in keys:
+        if key in root.cell_indexes_by_key or key not in cell.worker_ids_by_key:
+            continue
+        account = cell.accounts[cell.workers[cell.worker_ids_by_key[key]].account]
+        ban_indexes = [cell.workers[worker_id].ban_index for worker_id in account.worker_ids]
+        root.moves.pop(account.name, None)
+        root.move_suspensions.pop(account.name, None)
+        _end_account_sessions(state, account.name)
+        transfer_account(state, account, cell_index, arrived_keys)
+        for ban_index in ban_indexes:
+            if ban_index is not None:
+                forward_ban(state, cell.bans[ban_index])
+
+
 def remove_ban(state: State, command: RemoveBan) -> Ban:
     public_key = accounts.get_worker(state.cell, command.worker_id).public_key
     if (index := state.root.cell_indexes_by_key.get(public_key)) is not None:

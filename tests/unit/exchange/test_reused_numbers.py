@@ -99,6 +99,24 @@ def test_enrollment_arrives_although_a_lost_one_had_its_id(new_names):
     assert cells.root.remote_cells[1].count_workers() == len(workers)
 
 
+@pytest.mark.parametrize("is_reported_first", [False, True])
+def test_ban_of_an_old_id_arrives_although_the_root_has_lost_the_move(is_reported_first):
+    cells = TwoCells()
+    cells.add_credited_accounts(lab=2, other=1)
+    old_root = copy_exchange(cells.exchange)
+    cells.apply(commands.MoveAccounts(["lab", "other"], 1))
+    reconcile_fully(cells)
+    report = cells.remote.apply(commands.FollowRoot(cells.exchange.query(GetCellUpdate(1))), 0)
+    cells.exchange = old_root
+    cells.apply(commands.ReportCell(report, []))
+    if is_reported_first:
+        cells.reconcile_cell()
+    cells.apply(commands.AddBan(0, "test"))
+    reconcile_fully(cells)
+    assert list_ban_flags(cells) == [True, False]
+    assert cells.list_credits() == {"lab": 2, "other": 1}
+
+
 def test_next_backup_gets_a_number_that_no_cell_has_seen():
     cells = TwoCells()
     old_root = copy_exchange(cells.exchange)

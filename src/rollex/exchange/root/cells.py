@@ -34,6 +34,13 @@ def list_token_counts(state: RootState, omitted_index: int) -> list[list[int]]:
     return [cell.report.top_token_counts for index, cell in cells if index != omitted_index]
 
 
+def is_report_of_lost_update(state: RootState, report: CellReport) -> bool:
+    """Such a report, which a retry can deliver, counts workers whose keys the root never got."""
+    state.check_not_abandoned(report.cell_index)
+    cell = state.remote_cells.get(report.cell_index)
+    return report.worker_count - len(report.worker_keys) > (cell.report.worker_count if cell else 0)
+
+
 def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[int, Sample]:
     """Return the evidence that is new to the root, by ban index. Reports may come in any order."""
     report, index = command.report, command.report.cell_index
