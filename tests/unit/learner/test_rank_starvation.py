@@ -8,6 +8,13 @@ from rollex.protocol.commands import ClaimScope
 from tests.support.learners import create_learner_harness
 
 
+@pytest.fixture(autouse=True)
+def long_poll(monkeypatch):
+    """A rank that waits for the end of a poll then exceeds each test's timeout."""
+    for module in ("claims", "client", "ranks", "read_ahead", "steps"):
+        monkeypatch.setattr(f"rollex.learner.{module}.POLL_S", 1000)
+
+
 async def count_samples(rank, read_ahead_mb=0):
     batches = rank.stream_batches(read_ahead_mb=read_ahead_mb)
     return sum([len(batch.samples) async for batch in batches])
