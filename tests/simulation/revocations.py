@@ -20,8 +20,9 @@ class RevocationChecker:
 
     def observe_entry(self) -> None:
         blobs = self._reference.blobs
-        # Merged payloads have no pin. The ledger holds them until their eviction.
-        held_digests = self._bulk_digests.intersection([*blobs.pinned, *blobs.bundles])
+        # Merged payloads and pages have no pin. They are held until their eviction or replacement.
+        live_digests = [*blobs.pinned, *blobs.bundles, *blobs.permanent]
+        held_digests = self._bulk_digests.intersection(live_digests)
         stagings = self._reference.state.cell.stagings.items()
         announcements = {
             (key, each) for key, staging in stagings for each in staging.announced_digests

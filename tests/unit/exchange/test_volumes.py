@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.retention import volumes
 from rollex.exchange.cell.retention.archive import store_page
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
 from rollex.protocol.commands import RecordBackup, ReducePage, StoreVolume
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
@@ -77,3 +78,40 @@ def test_pages_stay_if_the_volume_has_too_few_receipts():
         harness.apply(replace(MERGE, upload=replace(MERGE.upload, receipts=[])))
     assert refusal.value.reason is Reason.INVALID_RECEIPT
     assert len(harness.state.retention.archived_pages) == PAGE_COUNT + 1
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        [ReducePage(0, create_upload("reduced"))],
+        [MERGE],
+        [MERGE, replace(MERGE, is_reduction=True, upload=create_upload("reduced"))],
+    ],
+    ids=["reduced page", "merged pages", "reduced volume"],
+)
+def test_receipts_of_replaced_records_are_revoked(commands):
+    harness = create_harness()
+    blobs = harness.state.blobs
+    stored_digests = set(blobs.permanent)
+    for command in commands:
+        harness.apply(command)
+        stored_digests |= blobs.permanent.keys()
+    assert blobs.revocation_times_ms.keys() == stored_digests - blobs.permanent.keys() != set()
+
+
+def test_page_that_replaces_itself_is_not_revoked():
+    harness = create_harness()
+    harness.apply(ReducePage(0, create_upload("page 0", 1000)))
+    assert harness.state.retention.reduced_page_count == 1
+    assert len(harness.state.blobs.permanent) == PAGE_COUNT + 1
+    assert not harness.state.blobs.revocation_times_ms
+
+
+def test_page_with_revoked_receipts_is_refused():
+    harness, upload = create_harness(), create_upload("page 0", 1000)
+    expires_at_ms = harness.state.time_ms + BULK_RECEIPT_LIFETIME_MS - 1
+    receipts = [replace(receipt, expires_at_ms=expires_at_ms) for receipt in upload.receipts]
+    harness.apply(ReducePage(0, create_upload("reduced")))
+    with pytest.raises(RefusedError) as refusal:
+        harness.apply(ReducePage(1, replace(upload, receipts=receipts)))
+    assert refusal.value.reason is Reason.INVALID_RECEIPT

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from itertools import islice
 
 from rollex.exchange.blobs import add_payloads
-from rollex.exchange.cell.retention.volumes import find_page_address
+from rollex.exchange.cell.retention.volumes import find_page_address, replace_record_blobs
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import ArchivePage
@@ -100,12 +100,9 @@ def store_page(state: CellState, page_index: int, upload: Upload) -> None:
     """Make the blob of `upload` the page's, in place of any earlier one."""
     if len(upload.blobs) != 1:
         raise RefusedError(Reason.MALFORMED, f"a page is one blob, not {len(upload.blobs)}")
-    state.blobs.check_receipts(upload.receipts, state.time_ms)
-    if page_index in state.retention.archived_pages:
-        state.blobs.remove_permanent(state.retention.archived_pages[page_index])
-    digest, size = upload.blobs[0]
-    state.blobs.keep_forever(digest, size)
-    state.retention.archived_pages[page_index] = digest
+    pages = state.retention.archived_pages
+    replace_record_blobs(state, [pages[page_index]] if page_index in pages else [], upload)
+    pages[page_index] = upload.blobs[0][0]
 
 
 def can_read_samples(state: CellState, query: ReadSamples) -> bool:

@@ -7,6 +7,7 @@ from bisect import bisect_right
 from operator import attrgetter
 
 from rollex.exchange.cell.state import CellState
+from rollex.protocol.blobs import Upload
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL
 from rollex.protocol.commands import StoreVolume
 from rollex.protocol.errors import Reason, RefusedError
@@ -50,11 +51,11 @@ def list_mergeable_pages(state: CellState, blob_limit_bytes: float) -> range:
 
 def store_volume(state: CellState, command: StoreVolume) -> None:
     """It has no effect if its pages have been replaced since they were read."""
-    retention, blobs, first_index = state.retention, state.blobs, command.first_page_index
+    retention, first_index = state.retention, command.first_page_index
     if len(command.upload.blobs) != 1:
         blob_count = len(command.upload.blobs)
         raise RefusedError(Reason.MALFORMED, f"a volume is one blob, not {blob_count}")
-    [(digest, size)] = command.upload.blobs
+    [(digest, _)] = command.upload.blobs
     volume = Volume(first_index, command.page_count, digest, command.table_digest)
     if state.is_backup_running or command.reduced_page_count != retention.reduced_page_count:
         return
@@ -62,9 +63,10 @@ def store_volume(state: CellState, command: StoreVolume) -> None:
         is_next = first_index == _get_first_unmerged_index(state)
         if not (is_next and volume.end_page_index <= retention.bundled_page_count):
             return
-        blobs.check_receipts(command.upload.receipts, state.time_ms)
-        for index in range(first_index, volume.end_page_index):
-            blobs.remove_permanent(retention.archived_pages.pop(index))
+        pages, indexes = retention.archived_pages, range(first_index, volume.end_page_index)
+        replace_record_blobs(state, [pages[index] for index in indexes], command.upload)
+        for index in indexes:
+            del pages[index]
         retention.volumes.append(volume)
     else:
         old = find_volume(state, retention.reduced_page_count)
@@ -73,11 +75,20 @@ def store_volume(state: CellState, command: StoreVolume) -> None:
             volume.page_count,
         ):
             return
-        blobs.check_receipts(command.upload.receipts, state.time_ms)
-        blobs.remove_permanent(old.digest)
+        replace_record_blobs(state, [old.digest], command.upload)
         position = bisect_right(retention.volumes, first_index, key=_get_first_page_index) - 1
         retention.volumes[position], retention.reduced_page_count = volume, volume.end_page_index
-    blobs.keep_forever(digest, size)
+
+
+def replace_record_blobs(state: CellState, old_digests: list[bytes], upload: Upload) -> None:
+    """Keep the one blob of `upload`, and let the stores delete `old_digests` at once."""
+    blobs = state.blobs
+    blobs.check_receipts(blobs.list_unrevoked_receipts(upload), state.time_ms)
+    for digest in old_digests:
+        blobs.remove_permanent(digest)
+    blobs.keep_forever(*upload.blobs[0])
+    # Their bulk receipts would keep them on the disks, outside `disk_limit_mb`.
+    blobs.revoke_receipts(old_digests, state.time_ms)
 
 
 def _get_first_unmerged_index(state: CellState) -> int:
