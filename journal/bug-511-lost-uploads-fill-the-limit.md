@@ -8,7 +8,7 @@
 
 **Fix.** After a refusal, the learner downloads the window's oldest version and stores a base of it, if its route has a whole snapshot interval of step deltas. The ledger releases the old route only when that base is committed.
 
-That base takes the space that is reserved for one upload. A late base of a newer version could have taken it, a few versions before the refusal. So a base or merged delta that is overdue is stored only if twice the window's step deltas still fit. With the window's deltas alone, 6 of 12 cases of the test still failed.
+That base takes the space that is reserved for one upload. A late base of a newer version could have taken it, a few versions before the refusal. So a base or merged delta that is overdue is stored only if the window's step deltas still fit, with a [margin](bug-545-recovery-recurs.md) of up to as many again. With the window's deltas alone, 6 of 12 cases of the test still failed.
 
 On separate processes, the tester's case now reaches version 75 with a correct export. The code before the fix stopped at 45 in the same run.
 

@@ -44,8 +44,6 @@ logger = logging.getLogger(__name__)
 # delta is larger than this share of a snapshot, so the slowest link gets it within one base's time.
 _REPLACEMENT_SHARE = 0.5
 _PIN_TIMEOUT_S = 60.0
-# Deltas vary in size, and sample records grow meanwhile.
-_WINDOW_SPACE_MARGIN = 2
 
 Submit = Callable[[Callable[[Uploader], Awaitable[Command[Any]]]], Awaitable[None]]
 
@@ -126,8 +124,9 @@ class BasePublisher:
             self._next_version = min(base_due, merge_due)
             if version < self._next_version:
                 return
-            is_late = has_disk_limit and version > self._next_version
-            if is_late and not await self._has_window_space(view):
+            delay_versions = version - self._next_version
+            is_late = has_disk_limit and delay_versions > 0
+            if is_late and not await self._has_window_space(view, delay_versions):
                 return
             # Without space for a copy, the next publication waits for the whole upload.
             with contextlib.suppress(OSError):
@@ -136,7 +135,7 @@ class BasePublisher:
             is_merged = await self._add_merged_delta(epoch, base.version, weights)
             if is_merged and version < base_due:
                 return
-            if is_merged and is_late and not await self._has_window_space(view):
+            if is_merged and is_late and not await self._has_window_space(view, delay_versions):
                 return
             await self._submit(partial(self._build_snapshot_command, epoch, weights))
             if is_merged:
@@ -144,13 +143,15 @@ class BasePublisher:
         except (RollexError, OSError) as error:
             logger.warning("no snapshot or merged delta of version %d: %s", weights.version, error)
 
-    async def _has_window_space(self, view: RunView) -> bool:
+    async def _has_window_space(self, view: RunView, delay_versions: int) -> bool:
         """Return whether the step deltas fit that are added until the window starts at a new base.
 
         Otherwise that base would only take the space that `release_step_deltas` needs.
         """
         version_count = view.settings.context_lag_limit + AUDIT_GRACE_VERSIONS
-        version_count *= _WINDOW_SPACE_MARGIN
+        # Deltas vary in size, and sample records grow meanwhile. A slightly late base needs little
+        # more space than a punctual one, and a full margin would skip every base after a recovery.
+        version_count += min(version_count, delay_versions)
         byte_count = version_count * estimate_step_delta_bytes(view.manifest.artifacts)
         try:
             # With `problem_bytes`, the command only checks that so many more bytes fit.

@@ -9,6 +9,7 @@ from rollex.learner.bases import BasePublisher
 from rollex.learner.batches import TrainerState
 from rollex.protocol.commands import AddMergedDelta, AddSnapshot, PublishVersion
 from rollex.protocol.errors import RefusedError
+from rollex.protocol.manifests import estimate_step_delta_bytes
 from rollex.protocol.settings import RetentionSettings
 from tests.support.bases import MODEL_BYTES, Machine, SparseRun
 
@@ -119,3 +120,29 @@ async def test_a_checkpoint_is_due_before_the_recovery_from_lost_uploads(tmp_pat
     assert 0 not in run.list_bases()
     assert 0 < len(due_versions) < 50
     assert await Machine(run, tmp_path).catch_up()
+
+
+class LargeDeltaRun(SparseRun):
+    """A step delta has under 10% of a snapshot's size."""
+
+    def _create_state(self):
+        self._values[self._random.integers(0, MODEL_BYTES, 1200)] += self._random.integers(
+            1, 256, 1200, self._values.dtype
+        )
+        return super()._create_state()
+
+
+@pytest.mark.parametrize("lost_upload_count", [1, 30])
+async def test_publications_need_at_most_one_recovery_after_lost_uploads(lost_upload_count):
+    # The documented size: two snapshots, and `max_context_lag` + 21 deltas.
+    retention = RetentionSettings(disk_limit_mb=(2 + 33 * 0.1) * MODEL_BYTES / 0.8 / 1e6)
+    run = await LargeDeltaRun(max_context_lag=12, retention=retention).start_learner()
+    bases = run.learner._publisher.bases
+    with mock.patch.object(bases, "release_step_deltas", wraps=bases.release_step_deltas) as spy:
+        await run.publish_versions(15)
+        with mock.patch.object(bases, "follow_version"):
+            await run.publish_versions(lost_upload_count)
+        await run.publish_versions(100)
+    await run.learner.close()
+    assert 0.07 < estimate_step_delta_bytes(run.manifest.artifacts) / MODEL_BYTES < 0.1
+    assert spy.call_count <= 1
