@@ -81,7 +81,7 @@ async def fill_limit(snapshot_count, version_count=2000):
 
 
 @pytest.mark.parametrize("snapshot_count", [2.3, 2.9])
-@pytest.mark.parametrize("remaining_version_count", [0, 4, 9, 17])
+@pytest.mark.parametrize("remaining_version_count", [-1, 0, 4, 9, 17])
 async def test_training_continues_after_the_uploads_were_lost_until_the_limit_was_full(
     tmp_path, snapshot_count, remaining_version_count
 ):
