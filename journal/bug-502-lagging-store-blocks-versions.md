@@ -15,19 +15,4 @@ On real processes, with one node killed and another's applier stopped for 200 s,
 
 **Cost.** That store keeps the bulk blobs that it took during such a lag for up to 300 s, even if they are released sooner.
 
-## Repeated uploads
-
-**Found by** an independent model tester of that fix. With `disk_limit_mb`, and a lag of 2 to 100 s, no version followed an upload of released bytes: after a trainer's kill during an upload, or with checkpoints that repeat. The gaps were 61 to 99 s.
-
-**Cause.** The lagging store's receipt predated the revocation of the same digest, so the ledger refused it. The refused attempt's `EndStaging` revoked the digests again, so waiting did not help.
-
-**Fix.** After two refusals the client marks its puts as repeated. A store that lags by over 0.5 s answers those with the receipt described above, which no revocation shortens. The mark is a bit of the put's flags that is not stored, and the ledger is unchanged.
-Giving that receipt to every put at such a lag would keep ordinary checkpoints for 300 s outside `disk_limit_mb`. So would giving it after one refusal, which a store's restart causes.
-
-RESULTS
-
-**Tests.** tests/integration/store/test_repeated_uploads.py, and the second test above with `is_repeated`.
-
-**Cost.** Such an upload is sent at least three times, and the lagging store keeps it for up to 300 s.
-
 **What remains.** The store still refuses samples from a lag of 300 s, and all puts while it exceeds `disk_limit_mb`. Those rules bound its disk ([254](bug-254-lagging-store-exceeds-limit.md)), so training stops there until a second node is current.

@@ -22,8 +22,6 @@ MAX_READ_BYTES = 512 * 2**10
 PUBLIC_FLAG = 1
 # The blob is not a sample payload, and is written apart from those.
 BULK_FLAG = 2
-# Only in a put, never on disk: the ledger has refused earlier receipts of this upload.
-REPEATED_FLAG = 4
 
 COUNT = struct.Struct("<I")
 ENTRY = struct.Struct("<32sIIB")

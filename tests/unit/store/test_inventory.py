@@ -96,16 +96,15 @@ def test_store_with_a_lagging_applier_gives_an_unexpired_bulk_receipt() -> None:
     assert node.inventory.issue_receipt([A], is_bulk=True).expires_at_ms > commit_time_ms
 
 
-@pytest.mark.parametrize("lag_ms", [400, 20_000, 100_000, 101_000, 149_000, 600_000])
+@pytest.mark.parametrize("lag_ms", [20_000, 100_000, 101_000, 149_000, 600_000])
 @pytest.mark.parametrize("revoked_share", [0.5, 1.5])
-@pytest.mark.parametrize("is_repeated", [False, True])
 def test_lagging_store_keeps_a_blob_while_the_ledger_accepts_its_bulk_receipt(
-    lag_ms: int, revoked_share: float, is_repeated: bool
+    lag_ms: int, revoked_share: float
 ) -> None:
     node, revoked_at_ms = Node(), round(revoked_share * lag_ms)
     node.register_store()
     node.inventory.record_commit_time(lag_ms)
-    receipt = node.inventory.issue_receipt([A], is_bulk=True, is_repeated=is_repeated)
+    receipt = node.inventory.issue_receipt([A], is_bulk=True)
     assert receipt.expires_at_ms - lag_ms > BULK_RECEIPT_LIFETIME_MS / 2
 
     node.table.revoke_receipts([A], revoked_at_ms)

@@ -24,8 +24,6 @@ from rollex.protocol.envelopes import check_same_run
 
 # Clients discard a bulk receipt that is half of its lifetime older than another.
 _MAX_REVOCABLE_LAG_MS = get_receipt_lifetime_ms(is_bulk=True) // 3
-# Each refused attempt may revoke its receipts again, and the next one follows after 1 to 2 s.
-_MAX_REPEATED_REVOCABLE_LAG_MS = 500
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
 REPAIR_RETRY_DELAY_S = 0.5
@@ -186,19 +184,15 @@ class Inventory:
             yield
         self._finish_update(update, now_s)
 
-    def issue_receipt(
-        self, digests: list[bytes], *, is_bulk: bool, is_repeated: bool = False
-    ) -> Receipt:
+    def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
         """Guarantee blobs that have just been fsynced. Requires `is_registered`.
 
         Deletion follows the applied time, so any expiry is safe. A sample's counts from the last
         committed entry, or a lagging applier would make it useless. A bulk receipt's expiry also
         tells which revocations the store had applied. So when a long lag makes that count from the
         committed entry too, the store keeps the blobs until the expiry despite any revocation.
-        With `is_repeated` a short lag does so, since an unapplied entry may be a revocation.
         """
-        max_lag_ms = _MAX_REPEATED_REVOCABLE_LAG_MS if is_repeated else _MAX_REVOCABLE_LAG_MS
-        is_revocable = is_bulk and self._commit_time_ms - self._time_ms <= max_lag_ms
+        is_revocable = is_bulk and self._commit_time_ms - self._time_ms <= _MAX_REVOCABLE_LAG_MS
         issued_at_ms = self._time_ms if is_revocable else max(self._time_ms, self._commit_time_ms)
         expires_at_ms = issued_at_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
         self._retain_blobs(digests, expires_at_ms, is_bulk=is_revocable)

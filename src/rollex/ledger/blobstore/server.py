@@ -30,14 +30,7 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.roles import LIMITED_ROLES, Role
-from rollex.storage.blob_batch import (
-    BULK_FLAG,
-    COUNT,
-    REPEATED_FLAG,
-    Blob,
-    decode_batch,
-    encode_batch,
-)
+from rollex.storage.blob_batch import BULK_FLAG, COUNT, Blob, decode_batch, encode_batch
 from rollex.storage.blob_ranges import decode_range_request
 from rollex.storage.disk import Disk, SynchronousDisk
 from rollex.storage.missing_files import FILE_CHECK_INTERVAL_S, MissingFileError
@@ -211,10 +204,6 @@ class _Store:
         if blobs:
             self._pacer.throttle.record_put(time.monotonic())
         is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
-        is_repeated = is_bulk and any(blob.flags & REPEATED_FLAG for blob in blobs)
-        if is_repeated:
-            for blob in blobs:
-                blob.flags &= ~REPEATED_FLAG
         if not self._inventory.is_registered:
             raise RefusedError(Reason.UNAVAILABLE, "the store has not registered with the ledger")
         lag_s = time.monotonic() - self._current_at
@@ -231,9 +220,7 @@ class _Store:
         def finish_write(error: RefusedError | None) -> None:
             if error is None:
                 digests = [blob.digest for blob in blobs]
-                receipt = self._inventory.issue_receipt(
-                    digests, is_bulk=is_bulk, is_repeated=is_repeated
-                )
+                receipt = self._inventory.issue_receipt(digests, is_bulk=is_bulk)
                 request.reply(msgspec.msgpack.encode(receipt))
             else:
                 request.refuse(error)

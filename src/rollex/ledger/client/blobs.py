@@ -29,7 +29,6 @@ from rollex.storage.blob_batch import (
     MAX_BLOB_BYTES,
     MAX_READ_BYTES,
     PUBLIC_FLAG,
-    REPEATED_FLAG,
     Blob,
     create_blob,
     encode_batch,
@@ -99,7 +98,6 @@ class BlobClient:
         *,
         is_bulk: bool = False,
         is_public: bool = False,
-        is_repeated: bool = False,
         digests: Sequence[bytes] | None = None,
         timeout_s: float | None = None,
         spare_wait_s: float = 0.0,
@@ -109,11 +107,10 @@ class BlobClient:
         The blobs are deleted unless a ledger command pins them before the receipts expire.
         `digests` save hashing the blobs again. No read returns a blob whose digest is wrong.
         It waits up to `spare_wait_s` more for a third receipt, with which one store may restart.
-        With `is_repeated`, a lagging store gives a bulk receipt that no earlier revocation covers.
         """
         if digests is None:
             digests = [compute_digest(data) for data in blobs]
-        flags = BULK_FLAG * is_bulk | PUBLIC_FLAG * is_public | REPEATED_FLAG * is_repeated
+        flags = BULK_FLAG * is_bulk | PUBLIC_FLAG * is_public
         flagged = [
             create_blob(digest, flags, data) for digest, data in zip(digests, blobs, strict=True)
         ]

@@ -24,8 +24,6 @@ _END_TIMEOUT_S = 2.0
 _MAX_PUT_DURATION_S = BULK_RECEIPT_LIFETIME_MS / 1000 - 2 * STAGING_INTERVAL_S
 # Well within the lifetime of the first two receipts.
 _SPARE_RECEIPT_WAIT_S = STAGING_INTERVAL_S
-# A lagging store cannot delete a repeated put early. One refusal may be only a store's restart.
-_MIN_REFUSALS_FOR_REPEATED_PUT = 2
 
 logger = logging.getLogger(__name__)
 
@@ -37,12 +35,9 @@ class Uploader:
         spare_wait_s: float,
         stage_uploads: Callable[[list[bytes]], Awaitable[None]],
         is_announced: bool,
-        is_repeated: bool = False,
     ) -> None:
         self._is_announced = is_announced
-        self._put_blobs = partial(
-            blobs.put_blobs, is_bulk=True, is_repeated=is_repeated, spare_wait_s=spare_wait_s
-        )
+        self._put_blobs = partial(blobs.put_blobs, is_bulk=True, spare_wait_s=spare_wait_s)
         self._stage_uploads = stage_uploads
         self._is_link_slow = False
         self.unstaged_uploads: list[Upload] = []
@@ -75,7 +70,7 @@ class Uploader:
 
 @contextlib.asynccontextmanager
 async def open_uploader(
-    ledger: LedgerClient, blobs: BlobClient, refusal_count: int, is_announced: bool
+    ledger: LedgerClient, blobs: BlobClient, spare_wait_s: float, is_announced: bool
 ) -> AsyncIterator[Uploader]:
     """Submit the command that pins the uploads inside the block."""
     staging_id, is_staged = secrets.randbits(63), False
@@ -89,10 +84,7 @@ async def open_uploader(
         is_staged = True
         await ledger.submit(StageUploads(staging_id, uploads, announced_digests=digests))
 
-    # With only two receipts, each attempt would depend on the same restarting store.
-    spare_wait_s = _SPARE_RECEIPT_WAIT_S if refusal_count else 0.0
-    is_repeated = refusal_count >= _MIN_REFUSALS_FOR_REPEATED_PUT
-    uploader = Uploader(blobs, spare_wait_s, stage_uploads, is_announced, is_repeated)
+    uploader = Uploader(blobs, spare_wait_s, stage_uploads, is_announced)
     task = asyncio.create_task(_renew_staging(lambda: stage_uploads([])))
     try:
         yield uploader
@@ -160,15 +152,16 @@ async def submit_with_uploads(
     With `is_announced`, the ledger learns of each put first, so that it can release an interrupted
     upload before its receipts expire. That costs a log entry for each put.
     """
-    backoff, refusal_count = Backoff(), 0
+    backoff, spare_wait_s = Backoff(), 0.0
     while True:
         try:
-            async with open_uploader(ledger, blobs, refusal_count, is_announced) as uploader:
+            async with open_uploader(ledger, blobs, spare_wait_s, is_announced) as uploader:
                 await ledger.submit(await build_command(uploader))
             return
         except RefusedError as error:
             if error.reason is not Reason.INVALID_RECEIPT:
                 raise
             logger.warning("repeating an upload: %s", error)
-            refusal_count += 1
+            # With only two receipts, each attempt would depend on the same restarting store.
+            spare_wait_s = _SPARE_RECEIPT_WAIT_S
             await backoff.sleep()
