@@ -124,6 +124,12 @@ class BlobFeed:
             groups[BlobState.KEPT] += map(
                 b"".join, [table.permanent, table.bundles, *table.retained.shards]
             )
+            # The store may hold these under a receipt without ever having seen them live.
+            groups[BlobState.DELETED] += (
+                digest
+                for digest in table.revocation_times_ms
+                if table.get_state(digest) is BlobState.DELETED
+            )
         else:
             for digest, state in changes.items():
                 groups[state].append(digest)

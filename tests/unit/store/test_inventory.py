@@ -83,7 +83,7 @@ def test_store_with_a_lagging_applier_gives_and_honors_current_receipts() -> Non
     bulk_receipt = node.inventory.issue_receipt([B], is_bulk=True)
 
     assert receipt.expires_at_ms == commit_time_ms + SAMPLE_RECEIPT_LIFETIME_MS
-    assert bulk_receipt.expires_at_ms == 3 + BULK_RECEIPT_LIFETIME_MS
+    assert bulk_receipt.expires_at_ms == commit_time_ms + BULK_RECEIPT_LIFETIME_MS
     assert node.poll_feed(receipt.expires_at_ms) == []
     assert node.poll_feed(receipt.expires_at_ms + 1) == [A]
 
@@ -113,6 +113,20 @@ def test_lagging_store_keeps_a_blob_while_the_ledger_accepts_its_bulk_receipt(
     is_accepted = node.table.list_unrevoked_receipts(Upload([(A, 1)], [receipt]))
     assert not (garbage and is_accepted)
     assert A in garbage + node.poll_feed(max(revoked_at_ms, receipt.expires_at_ms) + 1)
+
+
+@pytest.mark.parametrize("has_skipped_entries", [False, True])
+def test_store_that_has_caught_up_deletes_released_bulk_blobs(has_skipped_entries: bool) -> None:
+    node, lag_ms = Node(), 200_000
+    node.register_store()
+    node.inventory.record_commit_time(lag_ms)
+    node.inventory.issue_receipt([A, B], is_bulk=True)
+    node.table.revoke_receipts([A, B], lag_ms + 1)
+    node.table.pin(B, 1)
+    if has_skipped_entries:
+        node.feed = BlobFeed(0, 1000)
+
+    assert node.poll_feed(lag_ms + 2) == [A]
 
 
 @pytest.mark.parametrize("is_copied", [False, True])

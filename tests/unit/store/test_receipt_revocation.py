@@ -14,7 +14,8 @@ BLOBS = [(bytes(32), 100)]
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_no_accepted_receipt_names_a_deleted_copy(seed):
+@pytest.mark.parametrize("lag_actions", [[], ["commit", "skip"]])
+def test_no_accepted_receipt_names_a_deleted_copy(seed, lag_actions):
     random, state = Random(seed), StoreState()
     inventory, feed = Inventory(0, [], random), BlobFeed(0, 0)
     receipts, pin_count, early_deletion_count = [], 0, 0
@@ -30,9 +31,13 @@ def test_no_accepted_receipt_names_a_deleted_copy(seed):
     follow_feed()
     for _ in range(500):
         state.time_ms += random.choice([0, 0, 1, 50, 20_000])
-        action = random.choice(["put", "pin", "unpin", "unpin", "follow"])
+        action = random.choice(["put", "pin", "unpin", "unpin", "follow", *lag_actions])
         if action == "put":
             receipts.append(inventory.issue_receipt([BLOBS[0][0]], is_bulk=True))
+        elif action == "commit":
+            inventory.record_commit_time(state.time_ms)
+        elif action == "skip":
+            feed = BlobFeed(0, random.getrandbits(60))
         elif action == "pin":
             pin_blobs(state, BLOBS)
             pin_count += 1

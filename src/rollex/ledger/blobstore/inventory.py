@@ -10,6 +10,7 @@ this store.
 
 import math
 from collections.abc import Collection, Iterable, Iterator
+from itertools import chain
 from random import Random
 
 from msgspec import Struct
@@ -22,8 +23,6 @@ from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH, DigestSchedule
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
 from rollex.protocol.envelopes import check_same_run
 
-# Clients discard a bulk receipt that is half of its lifetime older than another.
-_MAX_REVOCABLE_LAG_MS = get_receipt_lifetime_ms(is_bulk=True) // 3
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
 REPAIR_RETRY_DELAY_S = 0.5
@@ -173,9 +172,8 @@ class Inventory:
             for digests in _split_steps(data):
                 self._add_live(digests, is_pinned, due_at_s, now_s)
                 yield
-        for digests in (
-            self._find_unlisted() if update.is_complete else _split_steps(update.deleted)
-        ):
+        unlisted = self._find_unlisted() if update.is_complete else ()
+        for digests in chain(unlisted, _split_steps(update.deleted)):
             self._remove_live(digests, update.revocation_times_ms)
             yield
         while digests_due := self._overdue_checks.pop_batch(now_s):
@@ -187,19 +185,17 @@ class Inventory:
     def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
         """Guarantee blobs that have just been fsynced. Requires `is_registered`.
 
-        Deletion follows the applied time, so any expiry is safe. A sample's counts from the last
-        committed entry, or a lagging applier would make it useless. A bulk receipt's expiry also
-        tells which revocations the store had applied. So when a long lag makes that count from the
-        committed entry too, the store keeps the blobs until the expiry despite any revocation.
+        Deletion follows the applied time, so any expiry is safe. It counts from the last committed
+        entry, or a lagging applier would make it useless. The ledger and `_remove_live` both decide
+        from the expiry whether a revocation covers a bulk receipt, so they agree at any lag.
         """
-        is_revocable = is_bulk and self._commit_time_ms - self._time_ms <= _MAX_REVOCABLE_LAG_MS
-        issued_at_ms = self._time_ms if is_revocable else max(self._time_ms, self._commit_time_ms)
+        issued_at_ms = max(self._time_ms, self._commit_time_ms)
         expires_at_ms = issued_at_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
-        self._retain_blobs(digests, expires_at_ms, is_bulk=is_revocable)
+        self._retain_blobs(digests, expires_at_ms, is_bulk=is_bulk)
         return Receipt(self.node_index, self.incarnation, expires_at_ms)
 
     def record_commit_time(self, time_ms: int) -> None:
-        """Keep the receipts of samples useful while the replica's applier gives no update."""
+        """Keep receipts useful while the replica's applier gives no update."""
         self._commit_time_ms = max(self._commit_time_ms, time_ms)
 
     def record_copies(self, digests: list[bytes]) -> None:
