@@ -238,15 +238,10 @@ class Inventory:
         return garbage
 
     def take_repairs(self, now_s: float, max_count: int = DIGESTS_PER_BATCH) -> list[bytes]:
-        """Return missing blobs to fetch. Report back with `finish_repairs`.
-
-        Pinned ones come first, unless the repair check waits only for others. Those may have one
-        copy, while a pinned blob that the store has missed since has two.
-        """
-        is_kept_first = self._unrepaired_count > 0 and not self.may_delay_vote
+        """Return missing blobs to fetch, pinned ones first. Report back with `finish_repairs`."""
         digests: list[bytes] = []
         check_count = 0
-        for is_pinned in (not is_kept_first, is_kept_first):
+        for is_pinned in (True, False):
             while (
                 len(digests) < max_count
                 and check_count < DIGESTS_PER_STEP
