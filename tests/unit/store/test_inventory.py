@@ -17,6 +17,7 @@ from rollex.ledger.blobstore.inventory import (
 )
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, SAMPLE_RECEIPT_LIFETIME_MS, Upload
+from tests.support.known_issues import mark_known_issue
 
 A, B = b"a" * 32, b"b" * 32
 
@@ -256,6 +257,20 @@ def test_pinned_blobs_are_repaired_first() -> None:
     node.table.pin(A, 1)
     node.register_store()
     assert node.inventory.take_repairs(now_s=10)[0] == A
+
+
+@mark_known_issue("newly missed pinned blobs use all of an overloaded store's repair rate")
+def test_repair_ends_while_the_store_misses_as_many_puts_as_it_fetches() -> None:
+    node = Node()
+    node.table.keep_forever(A, 1)
+    node.register_store()
+
+    for number in range(100):
+        node.table.pin(number.to_bytes(32), 1)
+        node.poll_feed(3 + number, now_s=10 * number)
+        node.inventory.record_copies(node.inventory.take_repairs(10 * number + 5, max_count=1))
+
+    assert node.inventory.is_current
 
 
 def test_corrupt_copy_is_repaired() -> None:
