@@ -13,7 +13,7 @@
 |---|---|
 | Forwarded bans | The cell reports a digest of those that it has counted. If the root's differ, it inserts empty entries up to the cell's count, and so sends its own again |
 | Enrollments and moves | The cell reports the keys of its new workers. An enrollment whose ID names another key there gets the next free ID. Before, it was dropped, and a ban of its key blocked all later forwarded bans |
-| A move that the root has lost | The root repeats it when the cell reports the key, and forwards the account's active bans. The same tester found this after the first fix: `ban add` of the old ID banned the machine in cell 0 only |
+| A move or an enrollment that the root has lost | When the cell reports the key, the root places the machine and its account there, and forwards the account's active bans. The same tester found this after the first fix: `ban add` of the old ID banned the machine in cell 0 only |
 | Backups | The root's count rises to the cell's. Before, `backup create` failed until it had passed that count |
 | Versions and epochs | Already [refused](bug-root-behind-another-cell.md) |
 | Task changes, problem weights and manifests | They start again with a new run. For a run that resumes, see [524](bug-524-cell-keeps-lost-task-change.md) |
@@ -22,6 +22,6 @@ The root ignores a report that omits keys which it lacks. On the real programs, 
 
 Raising the root's index at the first report was rejected: it misses a ban that is added before that report.
 
-**Cost.** A report has 32 more bytes, and 32 for each new worker. A forwarded ban that is in flight during the upgrade is sent twice.
+**Cost.** A report has 32 more bytes, and the key and account of each new worker. A forwarded ban that is in flight during the upgrade is sent twice.
 
 **Tests.** tests/unit/exchange/test_reused_numbers.py.

@@ -1,13 +1,17 @@
-# A cell keeps a task change that cell 0 has lost (open)
+# A cell kept a task change that cell 0 had lost (partly open)
 
-**Found by** the search for other cases of [521](bug-521-forwarded-ban-index-reused.md). Only a unit test has shown it.
+**Found by** the search for other cases of [521](bug-521-forwarded-ban-index-reused.md). Only unit tests have shown it.
 
-**How it shows.** Cell 0 resumes from old disks with `--trust-disk`, and has lost a task change but no version, so the run continues. Another cell keeps the lost change, and ignores the next one.
-By reading, the same holds for problem weights and for the manifest's revision. `run new` resets all three.
+**How it showed.** Cell 0 resumed from old disks with `--trust-disk`, and had lost a task change or a problem weight but no version, so the run continued. Another cell kept the lost one, and ignored the next.
 
-**Cause.** A cell takes a schedule only if its revision is higher than its own, and the root assigns the lost revision again.
+**Cause.** A cell takes only a number above its own, and the root assigned the lost number again.
 
-**Not fixed.** No fix was built. Treating a cell with a higher revision as ahead of the root misses a change that precedes the cell's first report.
-A cell cannot take a differing schedule of an equal or lower revision either, since its leases depend on its own, and a late update has a lower one. It needs a lineage check like that of the weights hashes.
+**Fix.** The rule for [lost versions](bug-root-behind-another-cell.md) now covers both. A cell that reports a higher number than the root's stops the run, and status names `run new --from-version`.
+A cell also refuses another schedule with its own revision. Giving the cell the root's schedule was rejected, because its open leases have the lost settings.
 
-**Test.** `test_task_change_arrives_or_the_run_stops_although_a_lost_change_had_its_revision` in tests/unit/exchange/test_reused_numbers.py, expected to fail.
+**Cost.** Such a run needs `run new`, even if its trainer would have repeated the same change.
+
+**Open.** Weights that are set after the loss and before the cell's first report can reach the cell's number, and the cell then ignores them. A digest as in 521 does not fit, since the root keeps only each problem's last weight.
+By reading, a cell also ignores a manifest with the revision of a lost one, until the next.
+
+**Tests.** tests/unit/exchange/test_reused_numbers.py. `test_weight_that_precedes_the_first_report_arrives_or_stops_the_run` is expected to fail.

@@ -16,7 +16,7 @@ from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.held_out import remove_results
 from rollex.exchange.cell.retention.disk_space import count_evidence_payloads
 from rollex.exchange.cell.verification.checks import list_audit_versions
-from rollex.exchange.moves import finish_moves, repeat_lost_moves
+from rollex.exchange.moves import adopt_lost_machines, finish_moves
 from rollex.exchange.root import backups, cells, invites, learner, versions
 from rollex.exchange.root.batches import (
     check_open_step,
@@ -263,7 +263,7 @@ def report_cell(state: State, command: ReportCell) -> None:
     for ban_index, sample in cells.record_report(state.root, command, state.cell.time_ms).items():
         keep_evidence_weights(state.root, state.cell, command.report.cell_index, ban_index, sample)
         eviction.limit_evidence(state)
-    repeat_lost_moves(state, command.report.cell_index, command.report.worker_keys)
+    adopt_lost_machines(state, command.report)
     # A machine that has moved delivered its first samples here.
     for public_key in command.report.ban_keys.values():
         if (worker_id := state.cell.worker_ids_by_key.get(public_key)) is not None:

@@ -16,11 +16,17 @@ from rollex.exchange.cell.state import CellState
 from rollex.exchange.root.cells import find_destination_cells
 from rollex.exchange.root.state import MoveSuspension
 from rollex.exchange.state import State
-from rollex.protocol.cells import RECENT_SUSPENSION_MS, Enrollment, ForwardedBan, TransferredCounts
+from rollex.protocol.cells import (
+    RECENT_SUSPENSION_MS,
+    CellReport,
+    Enrollment,
+    ForwardedBan,
+    TransferredCounts,
+)
 from rollex.protocol.commands import MoveAccounts, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListWorkers, WorkerSummary
-from rollex.protocol.records import Account, Ban
+from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, Account, Ban, BanCause
 from rollex.protocol.samples import SampleState
 
 _MOVES_PER_TICK = 256
@@ -102,24 +108,36 @@ def forward_ban(state: State, ban: Ban) -> None:
         ban.detail = f"in force in cell {index}, where the machine has moved: {ban.detail}"
 
 
-def repeat_lost_moves(state: State, cell_index: int, keys: list[bytes]) -> None:
-    """Move each account of which cell `cell_index` has reported a machine that is still here.
+def adopt_lost_machines(state: State, report: CellReport) -> None:
+    """Place each reported machine, and its account, in that cell, if the root has it in none.
 
-    Cell 0 has then resumed from disks that lack the move, and would not forward its bans.
+    Cell 0 has then resumed from disks that lack its move or its enrollment. With a record in each
+    of two cells, the machine would outlast a ban in one of them.
     """
-    cell, root, arrived_keys = state.cell, state.root, set(keys)
-    for key in keys:
-        if key in root.cell_indexes_by_key or key not in cell.worker_ids_by_key:
-            continue
-        account = cell.accounts[cell.workers[cell.worker_ids_by_key[key]].account]
-        ban_indexes = [cell.workers[worker_id].ban_index for worker_id in account.worker_ids]
-        root.moves.pop(account.name, None)
-        root.move_suspensions.pop(account.name, None)
-        _end_account_sessions(state, account.name)
-        transfer_account(state, account, cell_index, arrived_keys)
-        for ban_index in ban_indexes:
-            if ban_index is not None:
-                forward_ban(state, cell.bans[ban_index])
+    cell, root, index = state.cell, state.root, report.cell_index
+    arrived_keys = set(report.worker_keys)
+    members = zip(report.worker_keys, report.worker_accounts, strict=False)
+    for key, name in [each for each in members if each[0] not in root.cell_indexes_by_key]:
+        own_id = cell.worker_ids_by_key.get(key)
+        for each in (name, *(() if own_id is None else [cell.workers[own_id].account])):
+            if (account := cell.accounts.get(each)) and account.worker_ids:
+                _repeat_move(state, account, index, arrived_keys)
+        root.cell_indexes_by_key.setdefault(key, index)
+        root.cell_indexes_by_account.setdefault(name, index)
+        if own_id is None and name in cell.accounts and cell.accounts[name].is_banned:
+            ban = ForwardedBan(key, BanCause.OPERATOR, OVERTAKEN_ENROLLMENT_DETAIL, cell.time_ms)
+            root.remote_cells[index].forwarded_bans.append(ban)
+
+
+def _repeat_move(state: State, account: Account, cell_index: int, arrived_keys: set[bytes]) -> None:
+    ban_indexes = [state.cell.workers[worker_id].ban_index for worker_id in account.worker_ids]
+    state.root.moves.pop(account.name, None)
+    state.root.move_suspensions.pop(account.name, None)
+    _end_account_sessions(state, account.name)
+    transfer_account(state, account, cell_index, arrived_keys)
+    for ban_index in ban_indexes:
+        if ban_index is not None:
+            forward_ban(state, state.cell.bans[ban_index])
 
 
 def remove_ban(state: State, command: RemoveBan) -> Ban:

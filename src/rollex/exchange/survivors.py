@@ -12,6 +12,7 @@ from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.updates import get_reported_key, get_run_position
 from rollex.exchange.moves import transfer_account
+from rollex.exchange.root.cells import list_cells_ahead
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.runs import end_run
 from rollex.exchange.state import State
@@ -46,6 +47,8 @@ def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: li
     try:
         reconcile_cell(state, remote, index, gateway_urls)
     except RefusedError:
+        return False
+    if index in list_cells_ahead(root):
         return False
     batches = (batch for step_batches in root.batches.values() for batch in step_batches)
     return remote.cell.batches.committed_batches.keys() == {

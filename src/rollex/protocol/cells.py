@@ -229,6 +229,10 @@ class CellReport(Struct):
     forwarded_ban_digest: bytes = b""
     worker_keys: list[bytes] = []
     backup_count: int = 0
+    # For each of `worker_keys`, the worker's account.
+    worker_accounts: list[str] = []
+    # That of the cell's `TaskSchedule`.
+    task_revision: int = 0
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -4,7 +4,8 @@ import pytest
 
 from rollex.protocol import commands
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
-from rollex.protocol.queries import GetCellUpdate, ListCellsAhead, ListWorkers
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.queries import GetCellUpdate, ListCellsAhead, ListWorkers, LocateAccount
 from rollex.protocol.task_changes import TaskChange
 from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
@@ -129,13 +130,64 @@ def test_next_backup_gets_a_number_that_no_cell_has_seen():
     assert cells.root.backup_count > cells.remote.state.cell.backup_count == 3
 
 
-@mark_known_issue("a cell ignores a task change that has the revision of a lost one (bug 524)")
-def test_task_change_arrives_or_the_run_stops_although_a_lost_change_had_its_revision():
+@pytest.mark.parametrize(
+    "command", [commands.AddBan(1, "test"), commands.SetAccountBan("lab", True)]
+)
+@pytest.mark.parametrize("has_enrolled_again", [False, True])
+def test_machine_whose_enrollment_the_root_has_lost_keeps_one_record(has_enrolled_again, command):
     cells = TwoCells()
+    cells.import_account("lab", 2)
+    cells.enroll_key("a")
     old_root = copy_exchange(cells.exchange)
-    for max_tokens in (9, 7):
-        cells.apply(commands.ChangeTask(TaskChange(0, max_tokens=max_tokens), cells.epoch))
-        reconcile_fully(cells)
-        root_schedule, is_stopped = cells.root.task_schedule, cells.exchange.query(ListCellsAhead())
-        cells.exchange = old_root
-    assert is_stopped or cells.remote.state.cell.task_schedule == root_schedule
+    assert cells.enroll_key("b", "lab") == 1
+    reconcile_fully(cells)
+    cells.exchange = old_root
+    # Cell 1 then counts as down.
+    cells.advance_time(5)
+    if has_enrolled_again:
+        assert cells.enroll_key("b", "lab") == 0
+    is_banned = has_enrolled_again or isinstance(command, commands.SetAccountBan)
+    if is_banned:
+        cells.apply(command)
+    reconcile_fully(cells)
+    assert list_ban_flags(cells) == [is_banned]
+    assert cells.enroll_key("b", "lab") == cells.exchange.query(LocateAccount("lab")) == 1
+
+
+def lose_command(cells, command):
+    old_root = copy_exchange(cells.exchange)
+    cells.apply(command)
+    reconcile_fully(cells)
+    assert not cells.exchange.query(ListCellsAhead())
+    cells.exchange = old_root
+
+
+@pytest.mark.parametrize("is_weight", [False, True])
+def test_run_stops_if_a_cell_has_a_change_that_the_root_has_lost(is_weight):
+    cells = TwoCells()
+    change = commands.ChangeTask(TaskChange(0, max_tokens=9), cells.epoch)
+    lose_command(cells, commands.SetProblemWeights(cells.epoch, {0: 0}) if is_weight else change)
+    cells.reconcile_cell()
+    with pytest.raises(RefusedError, match="run new --from-version"):
+        cells.apply(commands.OpenSession(-2, cells.settings, cell_count=2))
+    cells.apply(commands.EndRun(cells.state.run_id, None))
+    reconcile_fully(cells)
+    assert not cells.exchange.query(ListCellsAhead())
+
+
+def test_cell_refuses_a_task_change_with_the_revision_of_a_lost_one():
+    cells = TwoCells()
+    lose_command(cells, commands.ChangeTask(TaskChange(0, max_tokens=9), cells.epoch))
+    cells.apply(commands.ChangeTask(TaskChange(0, max_tokens=7), cells.epoch))
+    with pytest.raises(RefusedError, match="run new --from-version"):
+        cells.reconcile_cell()
+
+
+@mark_known_issue("a cell ignores a weight with the number of a lost one (bug 524)")
+def test_weight_that_precedes_the_first_report_arrives_or_stops_the_run():
+    cells = TwoCells()
+    lose_command(cells, commands.SetProblemWeights(cells.epoch, {0: 0}))
+    cells.apply(commands.SetProblemWeights(cells.epoch, {1: 0}))
+    reconcile_fully(cells)
+    has_weight = cells.remote.state.cell.problem_weights.get_weight(1) == 0
+    assert has_weight or cells.exchange.query(ListCellsAhead())

@@ -2,6 +2,7 @@
 
 from itertools import islice
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollex.exchange.cell.accounts import enroll_worker
@@ -52,7 +53,8 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
                 ban_worker(state, state.workers[worker_id], ban.cause, ban.detail, None, None)
             state.forwarded_ban_count += 1
             state.forwarded_ban_digest = ban.extend_digest(state.forwarded_ban_digest)
-    new_workers = islice(reversed(state.workers.values()), len(state.workers) - update.worker_count)
+    new_count = len(state.workers) - update.worker_count
+    new_workers = [*islice(reversed(state.workers.values()), new_count)]
     ban_indexes = range(update.ban_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
     key_indexes = range(update.ban_key_count, len(state.bans))[:SAMPLES_PER_SHORT_COMMAND]
     state.reported_removal_count = max(state.reported_removal_count, update.ban_removal_count)
@@ -82,6 +84,8 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         forwarded_ban_digest=state.forwarded_ban_digest,
         worker_keys=[worker.public_key for worker in new_workers],
         backup_count=state.backup_count,
+        worker_accounts=[worker.account for worker in new_workers],
+        task_revision=state.task_schedule.revision,
     )
 
 
@@ -127,9 +131,17 @@ def check_update(state: CellState, update: CellUpdate) -> None:
 
 
 def _check_lineage(state: CellState, view: RootView) -> None:
-    """A root that has lost versions publishes their numbers again, with other weights."""
-    own_hashes = state.weights_hashes
-    if any(own_hashes.get(key, value) != value for key, value in view.weights_hashes.items()):
+    """A root that has lost versions or task changes assigns their numbers to other content."""
+    own_hashes, own, other = state.weights_hashes, state.task_schedule, view.task_schedule
+    # An option may be NaN, which is equal only when encoded.
+    has_lost_change = (
+        own.revision == other.revision
+        and own != other
+        and msgpack.encode(own) != msgpack.encode(other)
+    )
+    if has_lost_change or any(
+        own_hashes.get(key, value) != value for key, value in view.weights_hashes.items()
+    ):
         raise RefusedError(Reason.CONFLICT, f"cell {state.cell_index}: {LOST_VERSIONS_PROBLEM}")
 
 

@@ -61,6 +61,7 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         ban_accounts={},
         ban_removals=None,
         worker_keys=[],
+        worker_accounts=[],
         suspected_batch_ids=[],
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
@@ -147,8 +148,14 @@ def refuse_host_batches(state: RootState, batch_ids: list[BatchId]) -> None:
 
 
 def list_cells_ahead(state: RootState) -> list[int]:
-    """Return the cells that have reported a version which `--trust-disk` has lost in the root."""
-    return [key for key, cell in state.remote_cells.items() if cell.report.version > state.version]
+    """Return the cells with a version, task change or weight that `--trust-disk` has lost here."""
+    return [
+        index
+        for index, cell in state.remote_cells.items()
+        if cell.report.version > state.version
+        or cell.report.task_revision > state.task_schedule.revision
+        or cell.report.weight_sequence > state.weight_sequence
+    ]
 
 
 def check_no_cell_is_ahead(state: RootState) -> None:
