@@ -192,3 +192,19 @@ async def test_replay_keeps_its_advantages_when_the_baseline_setting_has_changed
     batches = [batch.samples async for batch in harness.learner.read_sealed_batches()]
     replayed = [(sample.advantage, sample.baseline) for sample in itertools.chain(*batches)]
     assert replayed == [(sample.advantage, sample.baseline) for sample in sealed]
+
+
+@pytest.mark.parametrize("reward", [0.0, 1.0])
+async def test_reissued_member_is_not_taken_for_its_expired_predecessor(reward):
+    harness = await create_harness(earlier_rewards=(), max_lag=1, max_context_lag=1)
+    leases = harness.lease_tasks(GROUP_SIZE)
+    harness.deliver_samples(leases[:2], [0.0, 1.0])
+    claim = await harness.learner.claim_samples(1, min_count=1, allow_partial=True)
+    assert (await harness.learner.seal_batch(claim)).samples[0].baseline.count == 2
+    await harness.publish_version()
+    await harness.publish_version()
+    harness.advance_time()
+    harness.skip_reissue_wait()
+    [lease] = [each for each in harness.lease_tasks(3) if each.task_id == leases[1].task_id]
+    [sample] = await seal_rewards(harness, [lease], [reward])
+    assert (sample.baseline.count, sample.baseline.mean) == (3, pytest.approx((1 + reward) / 3))

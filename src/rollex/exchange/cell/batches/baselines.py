@@ -54,7 +54,8 @@ def add_baselines(
             verified = members + list_other_members(state, group, members)
             rewards = {each.task_id: (each.worker_id, each.reward) for each in verified}
             companions = add_rewards(group.statistics, [each.reward for each in verified])
-            group.first_part = FirstPart(group.statistics, rewards, companions)
+            verified_ids = tuple(each.sample_id for each in verified)
+            group.first_part = FirstPart(group.statistics, rewards, companions, verified_ids)
         if group.first_part is not None:
             _add_split_baselines(state, batch, group.first_part, members, prior)
         elif prior.count:
@@ -91,7 +92,8 @@ def _add_split_baselines(
             break
     for sample in members:
         known = rewards.get(sample.task_id)
-        is_included = known is not None and known[1] == sample.reward
+        is_known_sample = not first_part.sample_ids or sample.sample_id in first_part.sample_ids
+        is_included = is_known_sample and known is not None and known[1] == sample.reward
         statistics = companions if is_included else add_rewards(companions, (sample.reward,))
         batch.baselines[sample.sample_id] = _build_baseline(statistics, prior)
 

@@ -22,6 +22,8 @@ class FirstPart(Struct, array_like=True, gc=False):
     rewards: dict[int, tuple[int, float | None]]
     # Of all those members, which applies while none of the workers is banned.
     companions: GroupStatistics
+    # Of `rewards`, since a reissued task has another sample. Empty if 0.7.0 sealed the part.
+    sample_ids: tuple[int, ...] = ()
 
 
 class WholeClaim(Struct, array_like=True, gc=False):
