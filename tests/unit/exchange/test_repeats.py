@@ -150,13 +150,30 @@ def test_repeat_without_a_vote_for_a_ban_delays_and_costs_nothing(repeated, outc
     assert repeated.sample_state is SampleState.VERIFIED
     if outcome is None:
         repeated.advance_while_polling(REPEAT_TIMEOUT_MS // 1000 + 1)
-    for host in {PASS: "b", DOUBTFUL: "bc", None: ""}[outcome]:
-        repeated.take_and_vote(host, outcome)
+    for host, vote in zip(
+        "bc", {PASS: [PASS], DOUBTFUL: [DOUBTFUL, PASS], None: []}[outcome], strict=False
+    ):
+        repeated.take_and_vote(host, vote)
     verification = repeated.verification
     assert not (verification.get_checks(repeated.is_audit) or verification.delayed_worker_ids)
     assert repeated.sample_state is SampleState.VERIFIED
     assert repeated.worker.trust == repeated.trust and not verification.undecided_checks
     assert repeated.worker.passed_audit_count == repeated.is_audit
+
+
+@pytest.mark.parametrize("progress", ["verified", "claimed", "sealed"])
+@pytest.mark.parametrize("repeated", [True], indirect=True)
+def test_two_hosts_that_doubt_an_audit_drop_its_unsealed_sample(repeated, progress):
+    claimed_ids = repeated.claim_samples()[0] if progress == "claimed" else []
+    sealed = repeated.consume() if progress == "sealed" else []
+    for host in (SECOND, THIRD):
+        repeated.take_and_vote(host, DOUBTFUL)
+        check_invariants(repeated.state)
+    assert len(sealed) == (progress == "sealed")
+    assert not (repeated.seal_samples(claimed_ids).samples or repeated.consume())
+    verification = repeated.verification
+    assert not (repeated.state.bans or verification.audits or verification.delayed_worker_ids)
+    assert repeated.worker.trust == repeated.trust
 
 
 @each_repeat

@@ -298,7 +298,9 @@ def _apply_votes(
     decision = decide_check(claim, check.votes, host_count, excluded_host, is_subjective)
     if not is_audit and decision is not NoDecision.PENDING:
         record_refutations(state, check)
-    if check.is_optional and not is_audit and _is_pass_refuted(check, decision):
+    # An audit's other refutation is a ban, which excludes the sample.
+    is_withdrawable = not is_audit or decision is NoDecision.UNDECIDED
+    if check.is_optional and is_withdrawable and _is_pass_refuted(check, decision):
         _withdraw_pass(state, sample_id, check)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
@@ -324,7 +326,7 @@ def _is_pass_refuted(repeat: Check, decision: Vote | NoDecision) -> bool:
 
 
 def _withdraw_pass(state: CellState, sample_id: int, repeat: Check) -> None:
-    """Let the repeat end as the sample's own rescore. A claim has the old reward, so it ends."""
+    """Let the repeat end as the sample's own check. A claim has the old reward, so it ends."""
     if (sample := outcomes.find_unsealed_sample(state, sample_id)) is not None:
         repeat.kind = AuditKind.FLOOR
         unverify_samples(state, [sample])
