@@ -14,4 +14,4 @@ A removal outranks the account's ban only if the root learned of the removed ban
 
 **Not covered.** The root has no account for a ban that 0.7.0 reported. If its machine had not moved from cell 0, it returns as the machine's own ban, which `ban remove WORKER` lifts.
 
-**Tests.** tests/unit/exchange/test_lost_account_bans.py.
+**Tests.** tests/unit/exchange/test_lost_account_bans.py, which has that case as an expected failure.

@@ -11,6 +11,7 @@ from rollex.protocol.errors import UnavailableError
 from rollex.protocol.messages import Welcome
 from rollex.protocol.queries import ListWorkers
 from tests.support.exchange import hash_text
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_abandoned_cells import abandon_cell, attach_key
 from tests.unit.exchange.test_cells import TwoCells
 from tests.unit.exchange.test_overlapping_bans import create_ledger
@@ -55,11 +56,17 @@ async def test_lift_of_an_account_ban_readmits_a_moved_machine_after_abandonment
     assert is_old_id_banned(cells) == bool(own_ban)
 
 
-async def test_lift_of_an_account_ban_readmits_a_machine_that_has_not_enrolled_again():
+@pytest.mark.parametrize(
+    "is_from_0_7_0",
+    [False, pytest.param(True, marks=mark_known_issue("0.7.0 reported no account"))],
+)
+async def test_lift_of_an_account_ban_readmits_a_machine_that_has_not_enrolled_again(is_from_0_7_0):
     cells = create_cells()
     ban_account(cells, "lab")
     cells.remote.apply(commands.AddBan(BANNED_ID, "test"), 0)
     reconcile_fully(cells)
+    if is_from_0_7_0:
+        cells.exchange.state.root.remote_cells[1].ban_accounts.clear()
     abandon_cell(cells)
     assert not isinstance(attach_key(cells, "c", "lab"), Welcome)
     await bans.lift_account_ban(create_clients(cells), "lab")
