@@ -9,7 +9,7 @@
 **Fix** of the first. Questions are also compared without the prefix and suffix that all of their set have. Such an affix may be the task, as in "Tom has 2. Double it." and "Tom has 2. Square it.", and one false match refuses the whole set, as in [bug 378](bug-378-held-out-operand.md).
 So 90% of the matches must have equal answers. One match then suffices if one prompt only adds to the other. Otherwise three distinct answers are needed, of matches that are more than an operand: without that, the sets `exam 1` and `train 1` of three integration tests were refused.
 
-**Result.** With nine files of GSM8K, MATH and other sets from QwenLM/Qwen2.5-Math, a held-out copy of 200 questions is refused in all 18 cases with affixes, and was in none.
+**Result**, before [bug 550](bug-550-affix-inside-a-number.md) narrowed the affixes. With nine files of GSM8K, MATH and other sets from QwenLM/Qwen2.5-Math, a held-out copy of 200 questions is refused in all 18 cases with affixes, and was in none.
 One copied question after an instruction is found for eight of the nine. Of the 36 pairs of different files, only one more is refused: MATH's two splits, which are refused without an affix too.
 
 **Cost.** The check keeps each question's text, and takes 30% longer. A run that exists is not checked again.

@@ -1,11 +1,15 @@
 """Finds the questions that two sets share, apart from each set's common prefix and suffix."""
 
 import re
+import string
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 _WORD = re.compile(r"[\u3040-\u9fff]|(?<![\\\w])[^\W\d_]{2,}")
 _SENTENCE_END = re.compile(r"[.:?!](?= )|[\u3002\uff01\uff1a\uff1f]")
+_DIGIT = re.compile(r"\d")
+# At an affix's inner end, these may be part of a word or a number of the question.
+_TOKEN_CHARACTERS = string.ascii_letters + "-\u2212"
 # Two tasks on the same operands can have one or two answers in common, such as "yes" and "no".
 _MIN_ANSWER_COUNT = 3
 # Published sets repeat a few questions with other answers.
@@ -53,18 +57,26 @@ def find_shared_question(
 
 def _find_common_prefix(texts: list[str]) -> str:
     first, last = min(texts, default=""), max(texts, default="")
-    return first[: next((i for i, x in enumerate(first) if x != last[i]), len(first))]
+    length = next((i for i, x in enumerate(first) if x != last[i]), len(first))
+    return first[:length].rstrip(_TOKEN_CHARACTERS)
 
 
 def _iterate_forms(questions: Sequence[Question]) -> Iterator[tuple[str, Question]]:
-    """Yield each text whole, without the common affixes, and without only their whole sentences."""
+    """Yield each text whole, without the common affixes, and without only their whole sentences.
+
+    An affix's incomplete sentence stays if it has a digit, such as the "10" of 1000 to 1099.
+    """
     prefix = _find_common_prefix([each.text for each in questions])
     suffix = _find_common_prefix([each.text[len(prefix) :][::-1] for each in questions])[::-1]
     prefix_ends, suffix_ends = (
         [match.end() for match in _SENTENCE_END.finditer(affix)] for affix in (prefix, suffix)
     )
-    starts = {0, len(prefix), *prefix_ends[-1:]}
-    suffix_lengths = {0, len(suffix), *(len(suffix) - end for end in suffix_ends[:1])}
+    prefix_end, suffix_start = max(prefix_ends, default=0), min(suffix_ends, default=len(suffix))
+    starts, suffix_lengths = {0, prefix_end}, {0, len(suffix) - suffix_start}
+    if not _DIGIT.search(prefix[prefix_end:]):
+        starts.add(len(prefix))
+    if not _DIGIT.search(suffix[:suffix_start]):
+        suffix_lengths.add(len(suffix))
     for question in questions:
         text = question.text
         for start in sorted(starts):

@@ -119,6 +119,17 @@ def test_one_training_question_is_found_among_questions_of_one_form(template):
         check_held_out_sets(sets, training + held_out)
 
 
+@pytest.mark.parametrize("operand", ["10{:02}", "1,0{:02}", "-{}", "100 + {}", "{}.0e0"])
+@pytest.mark.parametrize(
+    "template", ["What remains when the square of {} is divided by 5?", "The square of side {} cm"]
+)
+def test_an_affix_does_not_include_part_of_an_operand(template, operand):
+    problems = build_problems(template, range(100), lambda n: n * n % 5)
+    problems += build_problems(template.format(operand), range(1, 51), lambda n: n * n % 5)
+    sets = [ProblemSet("train", 100, 1.0, False), ProblemSet("exam", 50, 1.0, True)]
+    assert check_held_out_sets(sets, problems) is None
+
+
 @mark_known_issue("bug 498: one equal answer does not show that two affixes state the same task")
 def test_one_question_is_found_between_two_instructions():
     problems = build_problems("Solve this. What is {} + 2?", [1, 2], lambda n: n + 2)
