@@ -61,3 +61,17 @@ def test_a_pass_stands_if_only_one_process_would_fail_it(sandbox, program, tests
     """With every container watched, these queries would time out."""
     sources = f"{SUMS}count = 0\n{program}", QUERIES.format(10000) + tests
     assert sandbox.run_tests(*sources, ["f", "g", "count"]) == Score(1.0)
+
+
+def test_a_pass_stands_if_the_run_without_dormancy_times_out(sandbox, monkeypatch):
+    """In one process, the program's decimal precision applies to the tests too."""
+    monkeypatch.setattr(runner, "_MAX_REFUTATION_TIME_S", 0.5)
+    program = f"{SUMS}import decimal\ndecimal.getcontext().prec = 2"
+    tests = QUERIES.format(10000) + "import decimal\nassert decimal.Decimal(100) + 1 == 101"
+    assert sandbox.run_tests(program, tests, ["f"]) == Score(1.0)
+
+
+@mark_known_issue("bug 497: a pass stands if the run without dormancy times out")
+def test_a_temporary_change_is_seen_after_many_calls(sandbox):
+    tests = QUERIES.format(10000) + "items[0] = 7\nassert sums.get_first() == 0\nitems[0] = 0"
+    assert sandbox.run_tests(SUMS, tests, ["f"]) == Score(0.0)

@@ -66,6 +66,8 @@ def _confirm_pass(variables, execute=exec):
             raise
 _confirm_pass(globals())
 """
+# For the attempt without dormancy after a pass. A correct program may use all of it.
+_MAX_REFUTATION_TIME_S = 5.0
 # Each round trip between the two processes extends the timeout by this.
 _ROUND_TRIP_ALLOWANCE_S = 0.00025
 _MAX_PROGRESS_BYTES = 4096
@@ -185,22 +187,23 @@ class Sandbox:
     def _confirm_pass(
         self, attempt: _Attempt, program: str, tests: str, names: Sequence[str], max_time_s: float
     ) -> _Attempt:
-        """Return `attempt`, as inconclusive if the tests fail in one process.
+        """Return `attempt`, unless the tests fail both in one process and without dormancy.
 
-        One process misses no change of a container, and needs no comparisons for that.
+        One process misses no change of a container, and needs no comparisons for that. A correct
+        program can fail there, and can time out without dormancy, so neither refutes the pass.
         """
         source = _CONFIRMING_PROGRAM.format(program=program, tests=tests, names=list(names))
         request = json.dumps([source, "", [], False]).encode()
-        try:
-            repeat = _run_command(
-                self._command, request, self._timeout_s, max_time_s - attempt.elapsed_s
-            )
-        except subprocess.TimeoutExpired:
-            return attempt
-        return attempt._replace(
-            exit_code=_EXIT_PASSED if repeat.exit_code == _EXIT_PASSED else _EXIT_INCONCLUSIVE,
-            elapsed_s=attempt.elapsed_s + repeat.elapsed_s,
-        )
+        remaining_s = max_time_s - attempt.elapsed_s
+        with contextlib.suppress(subprocess.TimeoutExpired, RoundTripLimitError):
+            repeat = _run_command(self._command, request, self._timeout_s, remaining_s)
+            if repeat.exit_code != _EXIT_PASSED:
+                request = json.dumps([program, tests, names, False]).encode()
+                remaining_s = min(remaining_s - repeat.elapsed_s, _MAX_REFUTATION_TIME_S)
+                repeat = _run_command(self._command, request, self._timeout_s, remaining_s)
+                if repeat.exit_code == _EXIT_FAILED:
+                    return repeat
+        return attempt
 
 
 def _run_command(
