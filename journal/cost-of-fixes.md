@@ -122,3 +122,24 @@ The goal is **still missed**, by about half as much. Against the mean of all fou
   A limit of three never made them wait, which is why it hardly bound a withholder. With one they cannot prefetch, and lose at most 3 slot-seconds each. These are all the waits in `abuse`.
 - **Nearly all of the waiting in `exhaustion` is two 16-slot machines that a hoarder's restriction reaches.** That is [bug 531](bug-531-hoarders-restrict-honest-workers.md), which is open. It costs up to 0.0016.
 - **Not traced:** 0.0006 to 0.0009 of `idle_suspended`, 0.0014 of `idle_probation_queue` in `exhaustion`, about 0.001 of `stale_before_ack`, and 0.05 of mean token lag.
+
+## `home-7b`, `home`, `collusion` and one more pair of `exhaustion`
+
+The commits ran **side by side**, not in turn, since six runs of `home-7b` take 82 minutes. Each `home-7b` had 10 cores, and the two swapped cores in the second pair. `home` and then `exhaustion` ran on the other 12. `collusion` had 16 each.
+
+| Workload | `6159395c`: token efficiency; step rate; mean token lag | `04d0b971` |
+|---|---|---|
+| `home-7b` | 0.9377; 0.998; 1.36, **void** for a scheduling delay of 88 ms | **void** at 68 ms, no figures |
+| | 0.9403; 0.998; 1.36 | **failed**, no figures |
+| | 0.9327; 0.998; 1.36 | **failed**, no figures |
+| `home` | 0.9576; 0.998; 1.38, **void** at 53 ms | **failed**, no figures |
+| `collusion` | 0.9407; 0.981; 1.76 | 0.9426; 0.989; 1.78 |
+| `exhaustion` | 0.9602; 0.981; 1.75 | 0.9604; 0.992; 1.77 |
+
+The runs with figures met every criterion, with no broken promise or honest ban. `collusion` and `exhaustion` lose under 0.01.
+
+**The cost on `home-7b` and `home` is not measured, and both failed on `04d0b971`.** In all four runs a headline metric had no value. My summary script stopped at it, and the reports were not kept, so which metric it was is unknown.
+One run of 100 machines for 40 s was too short to show anything.
+
+In this `exhaustion` pair 0.7.0 also restricted the 16-slot machine in a hoarder's account, for 395 slot-seconds against 386. Five honest machines waited for 411 in all, against six for 672.
+Both restricted all newcomers, from version 3 and from version 4.
