@@ -8,6 +8,10 @@
 
 **Fix.** Two doubts withdraw either pass, and the unsealed sample is dropped. The tester's script then sealed 0 of 206.
 
-**Cost.** An honest sample of a floating-point policy is dropped if two hosts doubt what a third has passed. Its worker keeps its trust.
+Two further testers found the rest. With two hosts, the only other host's doubt was ignored (99 of 200 sealed); it now drops the sample. And a sample that was refuted in a prepared batch was sealed after that batch's abort (13 in 7 trainer crashes); the abort now rejects it.
+
+**Still open.** Doubts outvote no host and take no trust, since sound hosts of a floating-point policy can differ. So doubtful forgeries that get no repeat, or are sealed before it, have no bound: 6 of 207 in that script. `test_doubtful_forgeries_that_are_sealed_before_their_repeats_come_to_an_end` is expected to fail.
+
+**Cost.** A sample whose score is corrected in a prepared batch is rejected at an abort. An honest sample of a floating-point policy is dropped if two hosts doubt what a third has passed. Its worker keeps its trust.
 
 **Tests.** `test_two_hosts_that_doubt_an_audit_drop_its_unsealed_sample`. The earlier case now has one doubt and one pass, which still cost nothing.

@@ -7,7 +7,16 @@ import pytest
 from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.cell.verification import repeats
 from rollex.exchange.cell.verification.blocked import REPEAT_TIMEOUT_MS
-from rollex.protocol.commands import Certainty, ClearVoter, EndRun, Outcome, ReportVerdicts, Verdict
+from rollex.protocol.commands import (
+    Certainty,
+    ClearVoter,
+    EndRun,
+    Outcome,
+    PrepareBatch,
+    ReleaseSamples,
+    ReportVerdicts,
+    Verdict,
+)
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import check_invariants
 from tests.support.known_issues import mark_known_issue
@@ -174,6 +183,41 @@ def test_two_hosts_that_doubt_an_audit_drop_its_unsealed_sample(repeated, progre
     verification = repeated.verification
     assert not (repeated.state.bans or verification.audits or verification.delayed_worker_ids)
     assert repeated.worker.trust == repeated.trust
+
+
+@each_kind
+def test_doubt_of_the_only_other_host_drops_the_unsealed_sample(is_audit, monkeypatch):
+    scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    monkeypatch.setattr(repeats, "REPEAT_RATES", (1.0, 1.0))
+    scenario.cast_vote(FIRST, PASS)
+    scenario.take_and_vote(SECOND, DOUBTFUL)
+    check_invariants(scenario.state)
+    assert not (scenario.consume() or scenario.state.bans)
+
+
+@each_repeat
+def test_sample_that_is_refuted_in_a_prepared_batch_is_dropped_at_its_abort(repeated):
+    request = repeated.create_seal_request(repeated.claim_samples()[0])
+    assert repeated.apply(PrepareBatch(request)).sample_ids
+    for host in (SECOND, THIRD):
+        repeated.take_and_vote(host, DOUBTFUL)
+    repeated.apply(ReleaseSamples(repeated.epoch, [], batch_id=request.batch_id))
+    check_invariants(repeated.state)
+    assert repeated.sample_state is SampleState.REJECTED
+
+
+@mark_known_issue("a doubt outvotes no host, and takes no trust once another host has passed")
+@pytest.mark.parametrize("repeated", [True], indirect=True)
+def test_doubtful_forgeries_that_are_sealed_before_their_repeats_come_to_an_end(repeated):
+    for _ in range(30):
+        is_trained = bool(repeated.consume())
+        for host in (SECOND, THIRD):
+            if samples := repeated.take_samples(host):
+                repeated.cast_votes(host, samples, True, DOUBTFUL)
+        repeated.publish()
+        repeated.sample = repeated.submit_sample()
+        repeated.cast_vote(FIRST, PASS)
+    assert not is_trained
 
 
 @each_repeat

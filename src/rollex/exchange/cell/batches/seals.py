@@ -200,6 +200,8 @@ def abort_batch(state: CellState, batch_id: BatchId, *, keeps_claims: bool = Fal
                 verify_samples(state, [sample])
             case AbortAction.AUDIT:
                 start_audit(state, sample, AuditKind.PROBATION)
+            case AbortAction.REJECT:
+                discard_sample(state, sample, REJECTED)
             case AbortAction.EXCLUDE:
                 discard_sample(state, sample, EXCLUDED)
                 _get_last_ban(state, sample).excluded_count += 1

@@ -44,6 +44,8 @@ class AbortAction(IntEnum):
     RELEASE = 0
     AUDIT = 1
     EXCLUDE = 2
+    # A repeat has refuted its pass. A ban takes precedence over it.
+    REJECT = 3
 
 
 class OpenStep(Struct):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.batches.baselines import build_scorer_key, list_set_stops
+from rollex.exchange.cell.batches.state import AbortAction
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification import outcomes
 from rollex.exchange.cell.verification.audits import (
@@ -300,7 +301,7 @@ def _apply_votes(
         record_refutations(state, check)
     # An audit's other refutation is a ban, which excludes the sample.
     is_withdrawable = not is_audit or decision is NoDecision.UNDECIDED
-    if check.is_optional and is_withdrawable and _is_pass_refuted(check, decision):
+    if check.is_optional and is_withdrawable and _is_pass_refuted(check, decision, host_count):
         _withdraw_pass(state, sample_id, check)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
@@ -316,13 +317,14 @@ def _apply_votes(
         _continue_check(state, is_audit, sample_id, check)
 
 
-def _is_pass_refuted(repeat: Check, decision: Vote | NoDecision) -> bool:
-    """Two hosts must contradict it. Standbys may be slow, so their timeouts do not."""
+def _is_pass_refuted(repeat: Check, decision: Vote | NoDecision, host_count: int) -> bool:
+    """Two hosts, or the only other one, must contradict it. A slow standby's timeout does not."""
     if isinstance(decision, Vote):
         agreeing = [vote for vote in repeat.votes if are_equal_results(vote, decision)]
         is_timeout = any(vote.detail == TIMEOUT_STATUS for vote in agreeing)
         return not (is_timeout or are_equal_results(repeat.votes[0], decision))
-    return decision is NoDecision.UNDECIDED and sum(map(is_reproducible_doubt, repeat.votes)) > 1
+    doubt_count = sum(map(is_reproducible_doubt, repeat.votes))
+    return decision is NoDecision.UNDECIDED and doubt_count >= (1 if host_count == 2 else 2)
 
 
 def _withdraw_pass(state: CellState, sample_id: int, repeat: Check) -> None:
@@ -330,6 +332,8 @@ def _withdraw_pass(state: CellState, sample_id: int, repeat: Check) -> None:
     if (sample := outcomes.find_unsealed_sample(state, sample_id)) is not None:
         repeat.kind = AuditKind.FLOOR
         unverify_samples(state, [sample])
+    elif state.batches.prepared_ids.get(sample_id) in (AbortAction.RELEASE, AbortAction.AUDIT):
+        state.batches.prepared_ids[sample_id] = AbortAction.REJECT
 
 
 def _pass_check(
