@@ -139,7 +139,7 @@ The commits ran **side by side**, not in turn, since six runs of `home-7b` take 
 The runs with figures met every criterion, with no broken promise or honest ban. `collusion` and `exhaustion` lose under 0.01.
 
 **The cost on `home-7b` and `home` is not measured, and both failed on `04d0b971`.** In all four runs a headline metric had no value. My summary script stopped at it, and the reports were not kept, so which metric it was is unknown.
-One run of 100 machines for 40 s was too short to show anything.
+That is [bug 532](bug-532-home-fleet-falls-behind.md).
 
 In this `exhaustion` pair 0.7.0 also restricted the 16-slot machine in a hoarder's account, for 395 slot-seconds against 386. Five honest machines waited for 411 in all, against six for 672.
 Both restricted all newcomers, from version 3 and from version 4.
