@@ -11,7 +11,7 @@
 - A relay fetches with the token of the worker that began the fetch. The gateway refuses a relayed request past that worker's share instead of delaying it, and the other readers then fetch with their own tokens. The nginx file sends `Via` and `Priority` for the same reason.
 - A worker has at most 4 fetches, and a file 16. Its further chunks are not marked as pending while it waits.
 - Counts outlast the 64 most recent files. They restart once, which frees the memory of the workers that read the file when it was new.
-- An index is paced and charged like chunks.
+- An index is charged like chunks, and paced [from a worker's third request](bug-532-home-fleet-falls-behind.md).
 - Relays and the dashboard accept connections as a gateway does, with its bounds on anonymous and idle ones.
 
 **The first fix caused three bugs,** which an independent model tester of it found.
@@ -22,6 +22,6 @@
 
 **Options not taken.** Capping the priority by the kind of file would slow reserved joins, which read snapshots as `u=0`. Weighing workers instead of priorities in the pacer would let a thousand workers that catch up starve the forwarders. Only the grant knows a stream's true priority, and a 0.7.0 worker does not show it to a gateway.
 
-**Cost.** An index waits for the capped egress. A new key can still take two copies of each listed file, once, at the highest priority.
+**Cost.** A new key can still take two copies of each listed file, once, at the highest priority.
 
 **Tests.** `tests/unit/weights/test_readers.py` and `tests/integration/weights/test_relay_limits.py`. The stalled pacer of `test_ban_ends_a_stream_in_progress` now lets the index pass.

@@ -107,7 +107,7 @@ async def test_fetch_that_a_key_past_its_share_began_serves_the_other_readers(
             assert used_tokens == tokens
 
 
-async def test_index_is_paced_and_counts_towards_the_share(monkeypatch):
+async def test_repeated_index_is_paced_and_counts_towards_the_share(monkeypatch):
     chain, priorities, send_bytes = VersionChain(), [], Pacer.send_bytes
 
     async def record_priority(pacer, write, data, priority):
@@ -122,6 +122,9 @@ async def test_index_is_paced_and_counts_towards_the_share(monkeypatch):
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(transport.close)
             source = HttpSource(transport, swarm.url, lambda _: swarm.service.create_token(0))
+            for _ in range(2):
+                await source.fetch_index(stored_file.index_digest)
+            assert not priorities, "a worker's first requests wait behind chunks"
             for _ in range(5):
                 await source.fetch_index(stored_file.index_digest)
     assert (priorities[0], priorities[-1], len(priorities)) == (Priority.NEWEST, Priority.BULK, 5)

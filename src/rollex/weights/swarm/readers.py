@@ -30,7 +30,8 @@ class Readers:
         self._free_stream_count = max_stream_count
         # By worker ID, while it has a stream.
         self._readers: dict[int, _Reader] = {}
-        # By index digest, oldest first, and then by worker ID.
+        # By index digest, oldest first, and then by worker ID. The complement of that ID counts
+        # the worker's requests for the index.
         self._requested_bytes: dict[bytes, Counter[int]] = {}
         self._recent_counts: deque[Counter[int]] = deque()
 
@@ -74,6 +75,15 @@ class Readers:
             raise RefusedError(Reason.RATE_LIMITED, f"worker {worker_id} has had its share")
         async with self._readers[worker_id].excess_lock if is_excess else contextlib.nullcontext():
             yield is_excess
+
+    def take_unpaced_index(self, worker_id: int, index_digest: bytes) -> bool:
+        """Return whether this request is among the worker's first for the index of a charged file.
+
+        Peers cannot help a worker without the index, so it must not wait behind chunks.
+        """
+        counts = self._requested_bytes[index_digest]
+        counts[~worker_id] += 1
+        return counts[~worker_id] <= _COPIES_PER_WORKER
 
     def _track_file(self, index_digest: bytes) -> None:
         self._requested_bytes[index_digest] = Counter()

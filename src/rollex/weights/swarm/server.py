@@ -124,6 +124,7 @@ class ChunkServer:
     ) -> web.StreamResponse:
         """Send the index or the requested chunks, within the worker's share of both."""
         priority = _PRIORITIES.get(request.headers.get("Priority", ""), Priority.BULK)
+        body = None
         if "start" in request.match_info:
             chunks = range(int(request.match_info["start"]), int(request.match_info["stop"]))
             if not chunks or chunks.stop > index.chunk_count:
@@ -140,6 +141,8 @@ class ChunkServer:
             worker_id, index_digest, byte_count, file_size, _is_relayed(request)
         )
         async with charge as is_excess:
+            if body is not None and self._readers.take_unpaced_index(worker_id, index_digest):
+                return web.Response(body=body, headers=_IMMUTABLE)
             priority = Priority.BULK if is_excess else priority
             return await self._send_stream(request, index_digest, stream, byte_count, priority)
 
