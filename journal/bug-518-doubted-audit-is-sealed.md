@@ -12,6 +12,9 @@ Two further testers found the rest. With two hosts, the only other host's doubt 
 
 **Still open.** Doubts outvote no host and take no trust, since sound hosts of a floating-point policy can differ. So doubtful forgeries that get no repeat, or are sealed before it, have no bound: 6 of 207 in that script. `test_doubtful_forgeries_that_are_sealed_before_their_repeats_come_to_an_end` is expected to fail.
 
+**Caused by this fix, and open.** With two hosts, a standby that doubts every audit now drops every audited sample, and `rollex health` names no host. An independent model tester had 51 of 1,279 samples trained on at `min_audit_rate = 1`, against 1,136 of 1,200 before, and 1,271 of 1,364 at a rate of 5%.
+The rule stays, since the other choice trains on forgeries. `test_standby_that_doubts_every_audit_does_not_stop_training` is expected to fail.
+
 **Cost.** A sample whose score is corrected in a prepared batch is rejected at an abort. An honest sample of a floating-point policy is dropped if two hosts doubt what a third has passed. Its worker keeps its trust.
 
 **Tests.** `test_two_hosts_that_doubt_an_audit_drop_its_unsealed_sample`. The earlier case now has one doubt and one pass, which still cost nothing.

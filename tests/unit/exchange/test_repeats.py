@@ -182,7 +182,22 @@ def test_two_hosts_that_doubt_an_audit_drop_its_unsealed_sample(repeated, progre
     assert not (repeated.seal_samples(claimed_ids).samples or repeated.consume())
     verification = repeated.verification
     assert not (repeated.state.bans or verification.audits or verification.delayed_worker_ids)
-    assert repeated.worker.trust == repeated.trust
+    assert repeated.worker.trust == repeated.trust and not verification.undecided_checks
+    assert repeated.worker.passed_audit_count == 1
+
+
+@mark_known_issue("with two hosts, no third one shows which of them is faulty")
+def test_standby_that_doubts_every_audit_does_not_stop_training(monkeypatch):
+    scenario, trained_count = Scenario(True, "ab", standby_hosts="b"), 0
+    monkeypatch.setattr(repeats, "REPEAT_RATES", (1.0, 1.0))
+    for _ in range(20):
+        scenario.cast_vote(FIRST, PASS)
+        if samples := scenario.take_samples(SECOND):
+            scenario.cast_votes(SECOND, samples, True, DOUBTFUL)
+        trained_count += len(scenario.consume())
+        scenario.advance_while_polling(1)
+        scenario.sample = scenario.submit_sample()
+    assert trained_count
 
 
 @each_kind
