@@ -260,10 +260,10 @@ class History:
         for run in self.runs.values():
             for sample_id, verdicts in run.verdicts.items():
                 for verdict_time, _, outcome, *_ in verdicts:
-                    if outcome == "fail" and sample_id in run.reveals:
-                        self.ban_causes[run.reveals[sample_id]["name"]].append(verdict_time)
+                    if outcome == "fail" and (reveal := run.find_reveal(sample_id, "")[1]):
+                        self.ban_causes[reveal["name"]].append(verdict_time)
             for event in run.events["failure_returned"]:
-                reveal = run.reveals[event["sample_id"]]
+                reveal = run.get_checked_reveal(event["sample_id"])
                 votes = run.votes.get((event["sample_id"], event["is_audit"]))
                 first_time = votes[0].time if votes else event["time"]
                 if self.may_be_lifted(reveal["name"], reveal["leased_at"] - 1, event["time"]):
@@ -662,6 +662,12 @@ class Run:
             return self, reveal
         return self.parent.find_reveal(sample_id, digest) if self.parent else (None, None)
 
+    def get_checked_reveal(self, sample_id):
+        """A backup keeps pending checks, so a verdict may concern a sample of the parent run."""
+        if self.parent and sample_id not in self.reveals:
+            return self.parent.get_checked_reveal(sample_id)
+        return self.reveals[sample_id]
+
     def check_run(self):
         self.check_replays()
         self.index_seals()
@@ -1016,7 +1022,7 @@ class Run:
         end_time = max((event["time"] for event in self.events["batch"]), default=0)
         for event in self.events["suspicion_returned"]:
             sample_id, is_audit, start = event["sample_id"], event["is_audit"], event["time"]
-            reveal = self.reveals[sample_id]
+            reveal = self.get_checked_reveal(sample_id)
             name, margin = reveal["name"], AUDIT_GRACE_VERSIONS * is_audit
             self.counts["true_suspicions" if reveal["forgery_kind"] else "false_suspicions"] += 1
             causes = [t for t in history.ban_causes[name] if t > reveal["leased_at"] - 15]
@@ -1726,7 +1732,7 @@ class Run:
         mismatches = group_events(history.events["mismatch"], "content_digest")
         seals, seen_keys = self.list_seals_by_name(), set()
         for event in self.events["failure_returned"]:
-            reveal = self.reveals[event["sample_id"]]
+            reveal = self.get_checked_reveal(event["sample_id"])
             name = reveal["name"]
             key = name, sum(begin < event["time"] for begin, _ in history.lifts[name])
             if key in seen_keys:
@@ -1743,10 +1749,11 @@ class Run:
                 self.counts[f"forgeries_sealed_between_audit_and_ban_{suffix}"] += forged_count
         for sample_id, verdicts in self.verdicts.items():
             for _, _, outcome, _, detail in verdicts:
-                kind = self.reveals[sample_id]["forgery_kind"] if outcome == "fail" else ""
+                reveal = self.get_checked_reveal(sample_id) if outcome == "fail" else None
+                kind = reveal["forgery_kind"] if reveal else ""
                 # An altered observation cannot be told from a nondeterministic tool.
                 if kind in (None, "observation"):
-                    self.report_violation("P4d", f"honest {self.reveals[sample_id]}: {detail}")
+                    self.report_violation("P4d", f"honest {reveal}: {detail}")
                 elif outcome == "error":
                     text = "".join(c for c in detail[:40] if not c.isdigit())
                     self.counts[f"verdict_error: {text}"] += 1
