@@ -138,8 +138,22 @@ The commits ran **side by side**, not in turn, since six runs of `home-7b` take 
 
 The runs with figures met every criterion, with no broken promise or honest ban. `collusion` and `exhaustion` lose under 0.01.
 
-**The cost on `home-7b` and `home` is not measured, and both failed on `04d0b971`.** In all four runs a headline metric had no value. My summary script stopped at it, and the reports were not kept, so which metric it was is unknown.
+**`home-7b` and `home` failed on `04d0b971`.** In all four runs a headline metric had no value. My summary script stopped at it, and the reports were not kept.
 That is [bug 532](bug-532-home-fleet-falls-behind.md).
 
 In this `exhaustion` pair 0.7.0 also restricted the 16-slot machine in a hoarder's account, for 395 slot-seconds against 386. Five honest machines waited for 411 in all, against six for 672.
 Both restricted all newcomers, from version 3 and from version 4.
+
+### `home-7b` before and after the fix of bug 532
+
+Three runs shared the machine at a time, on 10 cores each (`home` on 12). All were valid, with no broken promise or honest ban.
+
+| Workload | Commit | Token efficiency | Step rate | Mean token lag | Peers' share of weight bytes | Criteria |
+|---|---|---|---|---|---|---|
+| `home-7b` | `6159395c` | 0.9408, 0.9409 | 0.998 | 1.37, 1.35 | 0.908 | met |
+| | `3aa00112`, beside those | 0, 0, 0 | 0.048 | none | 0.002 at most | **missed**: training stopped after five steps |
+| `home` | `3aa00112`, beside the first | 0 | 0.067 | none | 0.0001 | **missed** in the same way |
+| `home-7b` | `9172e3b5`, with the fix | 0.9363, 0.9417, 0.9368 | 0.998 | 1.34 to 1.35 | 0.908 | met |
+
+The mean is 0.938, and so is that of 0.7.0's four valid runs, which range from 0.933 to 0.941. So `home-7b` loses under 0.01. The largest process has 407 to 416 MB, against 377 to 386.
+The three runs with the fix ran together, on a later machine of the same type, and **did not alternate** with 0.7.0's. This comparison has no full run of `home` with the fix.
