@@ -25,7 +25,7 @@ The benchmark scales weights and egress by 0.0005, and not indexes. So 3,000 ind
 | `6159395c` | 1.24 | 14.9 s; 28.7 s |
 | With the fix | 1.21 | 14.6 s; 27.7 s |
 
-The short window leaves a token efficiency of only 0.45 and 0.44. [The full runs](cost-of-fixes.md) have the cost.
+The short window leaves a token efficiency of only 0.45 and 0.44. Full runs are in [the costs](cost-of-fixes.md) and [the workloads on 0.8.0](workloads-on-0.8.0.md).
 
 **Cost.** Each key can take two copies of each listed index beyond the egress cap.
 
